@@ -34,6 +34,8 @@ ALLOWED_ROLES = {
     ("POST", messages.READS_PATH): {Role.REPLICA, Role.STORAGE},
     ("POST", messages.COPIES_PATH): {Role.REPLICA},
     ("POST", messages.INVENTORY_PATH): {Role.REPLICA},
+    ("POST", messages.STEPS_PATH): {Role.REPLICA},
+    ("POST", messages.OUTPUTS_PATH): {Role.REPLICA},
 }
 
 

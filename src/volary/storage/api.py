@@ -21,12 +21,13 @@ from volary.protocol.messages import SubmitQuery, UploadProgress
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role
-from volary.protocol.storage import Bundle, CopyOrder, InventoryChanges, InventoryQuery, Mask, Registration
+from volary.protocol.storage import Bundle, CopyOrder, InventoryChanges, InventoryQuery, Mask, Registration, StepCall
 from volary.protocol.update import compute_update_id
 from volary.storage.downloads import BlobCache
 from volary.storage.metrics import StorageMetrics
 from volary.storage.scatter import Scatter
 from volary.storage.slice_log import SliceLog
+from volary.storage.step_sessions import StepSessions
 from volary.storage.submission import StorageSubmissions
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.messages import BlobPath, BlobQuery, UpdatePath, create_json_response, parse_fields, read_object
@@ -129,6 +130,7 @@ class SliceApi:
     membership: Membership
     log: SliceLog
     calls: StorageCalls
+    sessions: StepSessions
     _copy_locks: dict[str, asyncio.Lock] = field(default_factory=dict, init=False)
     """By source. Several replicas send the same orders, and the later ones then find the slices here."""
 
@@ -138,6 +140,8 @@ class SliceApi:
             (messages.READS_PATH, self._read_bundles, SERVER_ROLES),
             (messages.COPIES_PATH, self._copy_slices, {Role.REPLICA}),
             (messages.INVENTORY_PATH, self._get_inventory, {Role.REPLICA}),
+            (messages.STEPS_PATH, self._advance_step, {Role.REPLICA}),
+            (messages.OUTPUTS_PATH, self._get_outputs, {Role.REPLICA}),
         ]
         return [Route("POST", path, handler, roles, requires_ready=False) for path, handler, roles in routes]
 
@@ -182,3 +186,12 @@ class SliceApi:
                 await log.changed.wait(messages.HOLD_SECONDS)
         masks = log.list_changes(cursor)
         return _create_response(InventoryChanges(log.log_id, log.cursor, masks, log.get_free_bytes(), log.is_full))
+
+    async def _advance_step(self, request: web.Request, caller: Identity) -> web.Response:
+        call = await read_object(request, StepCall, _MAX_BODY_BYTES)
+        if not call.mask:
+            raise RefusalError(Reason.BAD_REQUEST, "mask names no slice")
+        return _create_response(await self.sessions.advance_step(caller.member_id, call))
+
+    async def _get_outputs(self, request: web.Request, caller: Identity) -> web.Response:
+        return _create_response(self.sessions.get_outputs(await read_object(request, list[Hash])))

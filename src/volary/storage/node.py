@@ -31,6 +31,7 @@ from volary.storage.downloads import BlobCache
 from volary.storage.metrics import StorageMetrics
 from volary.storage.scatter import Scatter
 from volary.storage.slice_log import SliceLog
+from volary.storage.step_sessions import StepSessions
 from volary.storage.submission import StorageSubmissions
 from volary.store.api.access import AccessControl
 from volary.store.api.connections import Connections
@@ -66,12 +67,13 @@ class StorageNode:
         self.calls = StorageCalls(layout, self.membership, create_client_context(config.credentials), client.verifier)
         self.scatter = Scatter(self.member_id, layout, self.membership, self.calls, self.log)
         self.submissions = StorageSubmissions(layout, client, self.scatter)
+        self.sessions = StepSessions(layout, self.log, config.step_thread_count)
         self.uploads = Uploads()
         self.cache = BlobCache(client)
         self.metrics = StorageMetrics(self.get_health)
 
     async def close(self) -> None:
-        for part in (self.submissions, self.cache, self.calls, self.log):
+        for part in (self.submissions, self.sessions, self.cache, self.calls, self.log):
             await part.close()
 
     @property
@@ -107,7 +109,7 @@ class StorageNode:
             metrics=self.metrics,
             get_health=self.get_health,
         )
-        slice_api = SliceApi(membership=self.membership, log=self.log, calls=self.calls)
+        slice_api = SliceApi(membership=self.membership, log=self.log, calls=self.calls, sessions=self.sessions)
         app = web.Application(middlewares=[access.handle_request])
         app.add_routes(map(access.guard_route, [*member_api.list_routes(), *slice_api.list_routes()]))
         return app
@@ -141,6 +143,7 @@ class StorageNode:
 
     async def _discard_expired(self) -> None:
         self.uploads.discard_expired()
+        await self.sessions.end_idle_sessions()
 
 
 async def _fetch_layout_and_roster(client: StoreClient) -> tuple[Layout, Signed]:

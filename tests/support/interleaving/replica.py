@@ -26,6 +26,7 @@ from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
+from volary.store.commit.sharded_step import ShardedStep
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
@@ -87,7 +88,16 @@ class SimulatedReplica:
         self.collector = PayloadCollector(RETAINED_PAYLOAD_VERSIONS, ledger, chain, self.outcomes, blobs)
         step_process = InlineStepProcess(disk, schedule.step_results, member_id.encode() * schedule.has_faulty_steps)
         self.committer = Committer(
-            ledger, chain, blobs, self.repair, pacing, step_process, self._list_health, None, None
+            ledger,
+            chain,
+            blobs,
+            self.repair,
+            pacing,
+            step_process,
+            self._list_health,
+            None,
+            None,
+            ShardedStep(blobs.storage, blobs, 1),
         )
 
     def _list_health(self):

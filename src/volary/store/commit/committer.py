@@ -29,7 +29,8 @@ from volary.store.blobs.directory import Blob
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.rule_adoption import check_rule_adopted
-from volary.store.commit.step_process import StepProcess
+from volary.store.commit.sharded_step import ShardedStep
+from volary.store.commit.step_process import StepProcess, StepResponse
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import StepCertificate
 from volary.store.peers.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
@@ -40,6 +41,8 @@ from volary.store.submit.payload_repair import PayloadRepair
 _SEAL_POLL_SECONDS = 0.1
 _MAX_STEP_ATTEMPTS = 5
 """An attempt can find corrupt blobs in each of the step's four rounds of reads."""
+_MAX_SHARDED_ATTEMPTS = 2
+"""The replica then fetches the whole payloads, and computes the step itself."""
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +65,9 @@ class Committer:
         list_health: Callable[[], Sequence[ReplicaHealth]],
         chain_verifier: ChainVerifier,
         certifier: Certifier,
+        sharded_step: ShardedStep,
     ) -> None:
+        self._sharded_step = sharded_step
         self._chain_verifier = chain_verifier
         self._certifier = certifier
         self._ledger = ledger
@@ -156,13 +161,20 @@ class Committer:
         is_current = buffer.seal.roster_hash == view.roster_hash
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
         update_ids = list_required_updates(buffer, roster)
-        for _ in range(_MAX_STEP_ATTEMPTS):
-            if missing_ids := await self._repair.fetch_payloads(update_ids, needs_local_copy=True):
+        for attempt_index in range(_MAX_SHARDED_ATTEMPTS + _MAX_STEP_ATTEMPTS):
+            is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and await self._sharded_step.is_preferred(
+                buffer, update_ids
+            )
+            if missing_ids := await self._repair.fetch_payloads(update_ids, needs_local_copy=not is_sharded):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
                 return
             start_time = time.monotonic()
-            response = await self._step_process.run_step(buffer)
-            logger.info("step ended", extra={"version": buffer.seal.version, "seconds": time.monotonic() - start_time})
+            if is_sharded:
+                response = await self._run_sharded_step(buffer, update_ids)
+            else:
+                response = await self._step_process.run_step(buffer)
+            fields = {"version": buffer.seal.version, "seconds": time.monotonic() - start_time}
+            logger.info("step ended", extra={**fields, "is_sharded": is_sharded})
             if response.result is not None:
                 # The replica that commits then only asks whether this one has the delta, instead of sending it.
                 with contextlib.suppress(RefusalError):
@@ -176,6 +188,15 @@ class Committer:
                 else:
                     await self._restore_input(buffer, kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
+
+    async def _run_sharded_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse:
+        try:
+            return StepResponse(await self._sharded_step.run_step(buffer, update_ids))
+        except UnavailableError as error:
+            if self._ledger.view.get_sealed_buffer() != buffer:
+                raise
+            logger.warning("the step failed on the storage nodes", extra={"error": str(error)})
+            return StepResponse()
 
     async def _restore_input(self, buffer: SealedBuffer, kind: BlobKind, name: str) -> None:
         try:

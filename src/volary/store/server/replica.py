@@ -24,6 +24,7 @@ from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler, rank_replicas
+from volary.store.commit.sharded_step import ShardedStep
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
@@ -203,6 +204,7 @@ class Replica:
             self.list_replica_health,
             self.chain_verifier,
             self.certifier,
+            ShardedStep(self.storage, blobs, config.step_thread_count),
         )
         self.confirmations: Confirmations = Confirmations(
             signer=self.signer,

@@ -1,0 +1,124 @@
+"""The step on storage nodes. `check_merged` compares each version with one process's result for whole payloads."""
+
+import asyncio
+
+import pytest
+
+from tests.support.storage import ShardedCluster
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import UnavailableError
+from volary.protocol.storage import StepCall, StepProgress
+
+pytestmark = pytest.mark.integration
+
+
+async def commit_on_nodes(cluster, whole_count=0):
+    """Commit a version whose payloads no replica has fetched for its step."""
+    trainer_ids = cluster.trainer_ids[:3]
+    whole_ids = [await cluster.submit_update(trainer, is_sliced=False) for trainer in trainer_ids[:whole_count]]
+    sliced_ids = await cluster.submit_updates(trainer_ids[whole_count:])
+    await cluster.wait_for_outcomes(sliced_ids)
+    assert not any(map(cluster.is_on_replica, sliced_ids))
+    await cluster.check_merged([*whole_ids, *sliced_ids])
+
+
+def intercept_step(node, intercept):
+    """`intercept(call, progress)` is a coroutine function that returns the node's answer."""
+    advance_step = node.sessions.advance_step
+
+    async def advance_intercepted(replica_id, call):
+        return await intercept(call, await advance_step(replica_id, call))
+
+    node.sessions.advance_step = advance_intercepted
+
+
+@pytest.mark.parametrize(("replica_count", "node_count"), [(1, 3), (3, 5), (1, 13)])
+async def test_versions_do_not_depend_on_the_number_of_nodes(tmp_path, replica_count, node_count):
+    async with ShardedCluster(tmp_path, node_count, replica_count=replica_count) as cluster:
+        await commit_on_nodes(cluster)
+        await commit_on_nodes(cluster, whole_count=1)
+
+
+@pytest.mark.parametrize("input_count", [1, 2, 4])
+async def test_other_nodes_redo_the_slices_of_two_that_fail_within_the_step(tmp_path, input_count):
+    failed_indices = set()
+
+    def create_failure(index):
+        async def fail_call(call, progress):
+            if len(call.input_hashes) < input_count:
+                return progress
+            failed_indices.add(index)
+            raise UnavailableError("injected")
+
+        return fail_call
+
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        for index in (0, 1):
+            intercept_step(cluster.nodes[index], create_failure(index))
+        await commit_on_nodes(cluster)
+        assert failed_indices == {0, 1}
+
+
+@pytest.mark.parametrize("lie", ["false_output", "withheld_output", "wrong_count", "never_ready"])
+async def test_a_lying_node_changes_nothing_even_if_it_answers_first(tmp_path, monkeypatch, lie):
+    monkeypatch.setattr("volary.storage.step_sessions._MAX_SMALL_OUTPUT_BYTES", 0)
+    lie_count = 0
+
+    async def answer_falsely(call, progress):
+        nonlocal lie_count
+        lie_count += 1
+        false_hashes = [compute_hash(b"false")] * call.mask.bit_count()
+        return {
+            "false_output": StepProgress(progress.input_count, false_hashes, [b"false"]),
+            "withheld_output": progress,
+            "wrong_count": StepProgress(progress.input_count, false_hashes * 2, []),
+            "never_ready": StepProgress(progress.input_count, [], []),
+        }[lie]
+
+    async def answer_late(call, progress):
+        await asyncio.sleep(0.05)
+        return progress
+
+    async with ShardedCluster(tmp_path, 4) as cluster:
+        for index, node in cluster.nodes.items():
+            intercept_step(node, answer_late if index else answer_falsely)
+        cluster.nodes[0].sessions.get_outputs = lambda _: [b"false"]
+        await commit_on_nodes(cluster)
+        assert lie_count
+
+
+async def test_a_replica_with_false_inputs_does_not_change_the_step_of_another(tmp_path):
+    async def add_false_input(call, progress, node):
+        false_call = StepCall(call.mask, [*call.input_hashes, compute_hash(b"false")], [b"false"])
+        if progress.output_hashes and len(call.input_hashes) == 3:
+            with pytest.raises(UnavailableError):
+                while True:
+                    await type(node.sessions).advance_step(node.sessions, "liar/replica", false_call)
+        return progress
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        for node in cluster.nodes.values():
+            intercept_step(node, lambda call, progress, node=node: add_false_input(call, progress, node))
+        await commit_on_nodes(cluster)
+
+
+async def test_a_replica_computes_the_step_itself_if_no_two_nodes_agree(tmp_path):
+    async def disagree(call, progress, index):
+        output = encode_object(index)
+        return StepProgress(progress.input_count, [compute_hash(output)] * call.mask.bit_count(), [output])
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        for index, node in cluster.nodes.items():
+            intercept_step(node, lambda call, progress, index=index: disagree(call, progress, index))
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+
+
+async def test_a_slice_that_rotted_on_two_disks_is_copied_from_the_third(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
+        for index in (0, 1):
+            for path in cluster.get_slice_directory(index).rglob("*.log"):
+                data = bytearray(path.read_bytes())
+                data[len(data) // 4] ^= 1
+                path.write_bytes(data)
+        await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
