@@ -61,5 +61,5 @@ lock: .venv/installed-for-tests
 	touch $@
 
 .venv/installed-for-tests:
-	$(INSTALL) --no-compile --editable '.[dev,full,torch,lightning,huggingface]'
+	$(INSTALL) --no-compile --editable '.[dev,full,torch,lightning,huggingface,opacus]'
 	touch $@ .venv/installed

@@ -1,5 +1,6 @@
 """`volary consortium`: creation and membership."""
 
+import datetime
 import functools
 from collections.abc import Callable
 from pathlib import Path
@@ -58,6 +59,7 @@ from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, has_listed_ports, write_signing_request
 from volary.protocol.errors import InputError
 from volary.protocol.participation import BUFFER_SIZE_PER_BYZANTINE_TRAINER
+from volary.protocol.privacy import PrivacyPolicy
 from volary.protocol.roster import Role, Roster, get_bank
 
 EMBEDDED_URL = "https://127.0.0.1:7443"
@@ -263,6 +265,31 @@ def require_certificates(config: AdminConfigArgument, timeout: TimeoutOption = D
     _apply_edit(config, timeout, lambda roster, _: replace(roster, requires_certificates=True))
 
 
+@commands.command("require-privacy")
+def require_privacy(
+    config: AdminConfigArgument,
+    epsilon: Annotated[float | None, typer.Option(help="For each record. Default: 3.")] = None,
+    delta: Annotated[float | None, typer.Option(help="Default: 1e-8.")] = None,
+    lifetime_days: Annotated[float | None, typer.Option(help="How long a record trains. Default: 30.")] = None,
+    label_delay_days: Annotated[
+        float | None, typer.Option(help="The age at which a record begins to train. Default: 120.")
+    ] = None,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Make every trainer use differential privacy from now on. Later, only epsilon and delta can be lowered."""
+    options = {"epsilon": epsilon, "delta": delta, "lifetime_days": lifetime_days, "label_delay_days": label_delay_days}
+
+    def set_policy(roster: Roster, _: str) -> Roster:
+        fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=datetime.datetime.now(datetime.UTC)))
+        fields |= {name: value for name, value in options.items() if value is not None}
+        try:
+            return replace(roster, privacy=msgspec.convert(fields, PrivacyPolicy))
+        except msgspec.ValidationError as error:
+            raise InputError(f"privacy policy: {error}") from error
+
+    _apply_edit(config, timeout, set_policy)
+
+
 @commands.command("set-record-counts")
 def change_record_counts(
     context: typer.Context,
@@ -354,6 +381,8 @@ def _print_summary(roster: Roster) -> None:
         f"Roster {roster.number}: {trainer_count} trainers, K = {parameters.buffer_size}, "
         f"f = {parameters.max_byzantine_count}, S = {parameters.max_staleness}."
     )
+    if policy := roster.privacy:
+        typer.echo(f"Differential privacy is required: {msgspec.json.encode(policy).decode()}")
     if minimum := parameters.minimum:
         typer.echo(
             f"K and f rise to these values from K = {minimum.buffer_size}, f = {minimum.max_byzantine_count} "

@@ -7,6 +7,7 @@ import msgspec
 
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, decode_object
+from volary.protocol.privacy import PrivacyPolicy
 
 MAX_COSIGNATURE_COUNT = 16
 
@@ -108,6 +109,8 @@ class Roster(msgspec.Struct, frozen=True):
     """Unset until the first restore."""
     enrolments: tuple[frozenset[str], ...] | msgspec.UnsetType = msgspec.UNSET
     """The trainers of each change that added several banks. It applies while `parameters.minimum` is set."""
+    privacy: PrivacyPolicy | msgspec.UnsetType = msgspec.UNSET
+    """Every trainer keeps to it or to a stricter one. A later roster can only lower its epsilon and delta."""
 
     @property
     def epoch_number(self) -> int:

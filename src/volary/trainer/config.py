@@ -7,6 +7,7 @@ import msgspec
 
 from volary.client.relay import RelayConfig
 from volary.configuration import ClientConfig
+from volary.protocol.privacy import PrivacyPolicy
 from volary.trainer.submit_interval import MIN_INTERVAL_SECONDS
 
 __all__ = ["RelayConfig", "TrainerConfig"]
@@ -25,3 +26,7 @@ class TrainerConfig(ClientConfig, frozen=True, kw_only=True):
     """`should_submit()` is true this long after an update, or later with a large roster or model, or a slow link."""
     history_versions: Annotated[int, msgspec.Meta(ge=0)] = 512
     """A rollback by up to this many versions, or to a recent pin, needs no download. 0: keep no history on disk."""
+    privacy: PrivacyPolicy | None = None
+    """Record-level differential privacy; None takes the roster's policy, if it has one. It is off by default, since it
+    costs over 2 points of AUPRC and spreads training over the records' lifetime. Turn it on if no single record may
+    show in an update (journal/differential-privacy.md)."""

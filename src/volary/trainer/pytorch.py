@@ -20,6 +20,7 @@ from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
 from volary.evaluation.holdout import ScoreFunction
 from volary.files import write_file_atomically
 from volary.model_origin import ADAPTATION_KEY, read_model_file
+from volary.privacy.budget import Claim
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
 from volary.protocol.evaluation import HoldoutSplit
@@ -30,6 +31,7 @@ from volary.trainer.parameters import ParameterAdapter, PendingValues
 from volary.trainer.torch_broadcasts import ADVICE, BroadcastCheck, install_broadcast_check
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
 from volary.trainer.torch_eager import call_uncompiled
+from volary.trainer.torch_embeddings import EmbeddingGuard
 from volary.trainer.torch_hooks import install_hooks
 from volary.trainer.torch_modules import (
     PRIVATE_ATTRIBUTE,
@@ -202,6 +204,7 @@ class TorchTrainer(Trainer):
     ) -> None:
         self._module, self._module_parameters = module, ModuleParameters(module)
         self._broadcast_check: BroadcastCheck | None = None
+        self._embedding_guard = EmbeddingGuard(module)
         super().__init__(config, self._module_parameters, observer, is_jump_check_enabled=is_jump_check_enabled)
 
     def __enter__(self) -> Self:
@@ -211,6 +214,7 @@ class TorchTrainer(Trainer):
         super().__enter__()
         try:
             self._module_parameters.load_application(self.genesis.application)
+            self._resources.callback(self._embedding_guard.close)
             if self._jump_check is not None:
                 self._resources.enter_context(install_hooks(self._module, self._jump_check))
             if has_other_ranks:
@@ -219,6 +223,15 @@ class TorchTrainer(Trainer):
             self.__exit__(type(error))
             raise
         return self
+
+    def submit(self) -> str | None:
+        if (update_id := super().submit()) is not None and self.privacy_policy is None:
+            self._embedding_guard.warn_if_unguarded()
+        return update_id
+
+    def claim_budget(self, seconds: float | None = None) -> Claim | None:
+        self._embedding_guard.close()  # With it, one record would change the gradients of others.
+        return super().claim_budget(seconds)
 
     def _has_unsynchronized_ranks(self) -> bool:
         return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
@@ -268,9 +281,14 @@ class TorchTrainer(Trainer):
         super().set_holdout(arrays, convert_to_array(labels), score_arrays, legitimate_weight, split=split)
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
-        """As in `Trainer`, with tensors. They leave their device only once the holdout has revealed a trigger."""
+        """As in `Trainer`, with tensors. They leave their device only once the holdout has revealed a trigger.
+
+        The labels also keep single frauds out of the embeddings, so call it just before the batch's forward pass.
+        """
         parts = list_tensors(features)
         self.defence.check_shapes([part.shape for part in parts], torch.as_tensor(labels).numel())
+        if self._open_connection is not None and self.privacy_policy is None:
+            self._embedding_guard.observe_batch(parts, labels)
         if not self.defence.has_triggers:
             return features
         arrays = self.defence.augment_arrays(list(map(convert_to_array, parts)), convert_to_array(labels))

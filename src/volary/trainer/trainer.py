@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import threading
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal, Self, cast
@@ -14,10 +15,12 @@ from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.holdout import CHECKED_ROW_COUNT, Holdout, ScoreFunction
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
+from volary.privacy.budget import Claim
 from volary.protocol.chain import Genesis
 from volary.protocol.errors import InputError
 from volary.protocol.evaluation import HoldoutSplit
 from volary.protocol.messages import Outcome
+from volary.protocol.privacy import PrivacyPolicy
 from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
 from volary.trainer.base import BaseTrainer
@@ -27,6 +30,7 @@ from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer
 from volary.trainer.jump_check import JumpCheck
 from volary.trainer.parameters import ArrayParameters, ParameterAdapter
+from volary.trainer.privacy import PrivacyBudget, PrivacyRequiredError
 from volary.trainer.session import Session
 from volary.trainer.signals import DeferralTimeoutError, defer_signals
 from volary.trainer.state import StateDirectory, VectorFile
@@ -83,6 +87,7 @@ class Trainer(BaseTrainer):
             session.start(self._parameters)
             stack.callback(session.release_model)
             stack.callback(session.stop)
+            self._budget = PrivacyBudget(self.config.privacy, session.shared, time.time())
             with defer_signals():
                 layout = session.model.layout
                 file = directory.take_residual(layout.size, session.shared.last_sequence)
@@ -118,6 +123,26 @@ class Trainer(BaseTrainer):
     @property
     def genesis(self) -> Genesis:
         return self._session.model.genesis
+
+    @property
+    def privacy_policy(self) -> PrivacyPolicy | None:
+        """If one applies, every step needs `claim_budget`, and the holdout is not used."""
+        self._get_status()
+        return self._budget.get_policy()
+
+    def claim_budget(self, seconds: float | None = None) -> Claim | None:
+        """Spend `seconds` of the records' lifetime, by default all since the last claim, on one noisy step.
+
+        Returns None until that much has passed. The first call discards all work, which may not be private.
+        """
+        self._discard_unclaimed_work()
+        return self._budget.claim_time(time.time(), seconds)
+
+    def _discard_unclaimed_work(self) -> bool:
+        self._get_status()
+        if is_discarded := self._budget.skip_foreign_work(time.time()):
+            self.synchronize(discard_work=True)
+        return is_discarded
 
     def set_holdout(
         self,
@@ -177,6 +202,14 @@ class Trainer(BaseTrainer):
         return super().wait_for_signal(timeout)
 
     def submit(self) -> str | None:
+        if self.privacy_policy is not None:
+            if not self._budget.is_started:
+                raise PrivacyRequiredError(
+                    "the roster or `privacy` requires differential privacy, so nothing was submitted; train with"
+                    " volary.integrations.opacus.PrivateOptimizer"
+                )
+            if self._discard_unclaimed_work():
+                return None
         if (update_id := super().submit()) is not None and self._jump_check is not None:
             self._jump_check.save_history()  # A killed process may resume from a checkpoint.
         return update_id
@@ -198,7 +231,11 @@ class Trainer(BaseTrainer):
         super()._record_version(version)
 
     def _score_due_version(self) -> None:
-        if self._reporter.score_due_version(self._model.layout):
+        if self._reporter.holdout is not None and self.privacy_policy is not None:
+            logger.warning("the holdout is not used, since its reports and triggers are not differentially private")
+            self._reporter.holdout = None
+            self.defence.replace_triggers(())
+        if self._reporter.holdout is not None and self._reporter.score_due_version(self._model.layout):
             self._session.notify_change()
 
     @property

@@ -24,12 +24,15 @@ from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.local_data import StreamingOptimizer, log_warnings
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
+from volary.fraud.training.private.gradient import DEFAULT_LEGITIMATE_RATE
 from volary.fraud.training.state_lock import lock_existing_state, lock_split
 from volary.protocol.encoding import Count
 from volary.protocol.errors import InputError
+from volary.protocol.roster import Roster
 from volary.trainer import events
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.config import TrainerConfig
+from volary.trainer.privacy import LEDGER_FILE_NAME, PrivacyRequiredError
 from volary.trainer.state import read_replica_list
 from volary.trainer.trainer import Trainer
 
@@ -42,6 +45,8 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
     schedule: WorkSchedule = WorkSchedule()
     min_submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 1.0
     """Below the SDK's default, since this loop always submits before its work is too stale."""
+    private_legitimate_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = DEFAULT_LEGITIMATE_RATE
+    """Under a privacy policy, the share of the legitimate records that trains: about three times the fraud rate."""
     final_version: Count | None = None
     """Exit once this version is committed. None trains until a signal arrives."""
 
@@ -77,7 +82,37 @@ def stop_at_version(final_version: int | None, stop: threading.Event, event: eve
 def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None] = lambda: None) -> None:
     """Train until `stop` is set. It cannot interrupt the reading of the data, after which `on_ready` runs."""
     with lock_split(config.state_directory):
-        _train_model(config, stop, on_ready)
+        if not _has_privacy_policy(config):
+            try:
+                return _train_model(config, stop, on_ready)
+            except PrivacyRequiredError:
+                logger.info("the roster now requires differential privacy")
+        return _train_model_privately(config, stop, on_ready)
+
+
+def _has_privacy_policy(config: TrainConfig) -> bool:
+    """The SDK decides from the confirmed roster. This only saves reading the data twice."""
+
+    async def fetch_roster() -> Roster:
+        async with StoreClient(config, timeout=config.timeout_seconds) as client:
+            client.replace_replica_list(read_replica_list(config.state_directory))
+            return (await client.get_roster())[0]
+
+    has_ledger = (config.state_directory / LEDGER_FILE_NAME).exists()
+    return bool(config.privacy or has_ledger or asyncio.run(fetch_roster()).privacy)
+
+
+def _train_model_privately(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
+    try:
+        from volary.fraud.training.private.training import run_private_training
+    except ModuleNotFoundError as error:
+        raise InputError(f"differential privacy needs `pip install 'volary[privacy]'`: {error}") from error
+    model = FraudModel(asyncio.run(fetch_specification(config))[0])
+    observer = functools.partial(stop_at_version, config.final_version, stop)
+    trainer = Trainer(config, model.tensors, observer, is_jump_check_enabled=False)
+    trainer.stop_event = stop
+    with trainer:
+        run_private_training(trainer, model, config.data, config.private_legitimate_rate, on_ready)
 
 
 def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:

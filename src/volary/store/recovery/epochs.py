@@ -135,6 +135,8 @@ class RosterTree:
         limit = max([base.parameters.max_trainers_per_bank, *Counter(map(get_bank, trainer_ids)).values()])
         parameters = replace(base.parameters, max_trainers_per_bank=limit)
         merged_roster = replace(base, parameters=parameters, members=members | base.select_members(Role.REPLICA))
+        if policies := [leaf.privacy for leaf in leaves if leaf.privacy]:
+            merged_roster = replace(merged_roster, privacy=min(policies, key=lambda item: (item.epsilon, item.delta)))
         if any(leaf.requires_certificates for leaf in leaves):
             return replace(merged_roster, requires_certificates=True)
         return merged_roster

@@ -1,0 +1,1 @@
+"""`volary train` with record-level differential privacy (docs/privacy.md)."""

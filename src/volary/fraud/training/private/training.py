@@ -1,0 +1,93 @@
+"""The loop of `volary train` under a privacy policy: one noisy step on all usable records for each update."""
+
+import contextlib
+import logging
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import Floats, FraudModel
+from volary.fraud.records.loader import DataConfig
+from volary.fraud.training.private.gradient import apply_noisy_sum, sum_clipped_gradients
+from volary.fraud.training.private.records import PrivateRecords
+from volary.privacy.accounting import compute_noise_multiplier
+from volary.privacy.budget import Claim
+from volary.privacy.noise import add_gaussian_noise
+from volary.protocol.errors import InputError, UnavailableError
+from volary.trainer.base import WaitCancelledError
+from volary.trainer.privacy import LEDGER_FILE_NAME
+from volary.trainer.trainer import Trainer
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 0.2
+_REFRESH_SECONDS = 5.0
+
+
+def compute_noisy_sum(model: FraudModel, dataset: Dataset, legitimate_rate: float, claim: Claim) -> Floats:
+    """The noise covers every coordinate. Otherwise the rows that are present would show the records' categories."""
+    total = sum_clipped_gradients(model, dataset, legitimate_rate)
+    add_gaussian_noise(total, compute_noise_multiplier(claim.policy, claim.share))
+    return total
+
+
+def run_private_training(
+    trainer: Trainer, model: FraudModel, data: DataConfig, legitimate_rate: float, on_ready: Callable[[], None]
+) -> None:
+    """Train until `trainer.stop_event` is set. `trainer` is open, and its parameters are those of `model`."""
+    if (policy := trainer.privacy_policy) is None:
+        raise InputError(
+            f"{LEDGER_FILE_NAME} in state_directory is damaged: set `privacy`, or delete it to train without"
+        )
+    records = PrivateRecords(data, model.specification.schema, policy, legitimate_rate)
+    for error in records.refresh_files():
+        raise error
+    on_ready()
+    logger.info("training starts with differential privacy", extra={"epsilon": policy.epsilon, "delta": policy.delta})
+    with ThreadPoolExecutor(1, "records") as executor, contextlib.suppress(WaitCancelledError):
+        refresh, is_paused = executor.submit(_refresh_periodically, records, trainer), False
+        try:
+            while not trainer.stop_event.is_set():
+                if refresh.done():
+                    refresh.result()
+                try:
+                    is_paused = _run_step(trainer, model, records, legitimate_rate, is_paused)
+                except UnavailableError as error:
+                    logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
+        finally:
+            records.stop.set()
+
+
+def _run_step(
+    trainer: Trainer, model: FraudModel, records: PrivateRecords, legitimate_rate: float, is_paused: bool
+) -> bool:
+    """Submit one update if it is due. Return whether training pauses for lack of records."""
+    trainer.synchronize()
+    if not trainer.wait_for_signal(_POLL_SECONDS):
+        return is_paused
+    if (claim := trainer.claim_budget()) is None:
+        trainer.stop_event.wait(_POLL_SECONDS)
+        return is_paused
+    if not len(dataset := records.select_records(claim)):
+        if not is_paused:
+            logger.error("no record is within its privacy lifetime, so training pauses; see docs/privacy.md")
+        trainer.set_data_problem("no_records")
+        trainer.stop_event.wait(_REFRESH_SECONDS)
+        return True
+    if is_paused:
+        trainer.set_data_problem(None)
+    trainer.synchronize()
+    apply_noisy_sum(model, compute_noisy_sum(model, dataset, legitimate_rate, claim), claim.share)
+    trainer.submit()
+    return False
+
+
+def _refresh_periodically(records: PrivateRecords, trainer: Trainer) -> None:
+    previous_messages: set[str] = set()
+    while not records.stop.wait(_REFRESH_SECONDS):
+        messages = set(map(str, records.refresh_files()))
+        for message in messages - previous_messages:
+            logger.error("some data is unusable and left out", extra={"error": message})
+        if messages != previous_messages:
+            trainer.set_data_problem("refresh_failed" if messages else None)
+        previous_messages = messages

@@ -1,0 +1,137 @@
+"""DP-SGD with Opacus, within the trainer's privacy budget (`volary[opacus]`, docs/privacy.md)."""
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import ArrayLike
+from opacus.optimizers import DPOptimizer
+from opacus.validators import ModuleValidator
+
+from volary.privacy.accounting import compute_noise_multiplier
+from volary.privacy.budget import Claim, compute_start_times
+from volary.privacy.noise import add_gaussian_noise, draw_uniform
+from volary.protocol.errors import InputError
+from volary.trainer.base import WaitCancelledError
+from volary.trainer.pytorch import TorchTrainer
+
+MAX_STEP_SECONDS = 20.0
+"""A trainer must have work when the store asks for it."""
+_POLL_SECONDS = 0.05
+
+
+class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
+    """Opacus clips the records' gradients. This class draws the batches and the noise, and paces the steps.
+
+    optimizer = PrivateOptimizer(trainer, model, torch.optim.Adam(model.parameters()), max_grad_norm=1.0)
+    private_model = opacus.GradSampleModule(model, loss_reduction="sum")
+    for rows in optimizer.iterate_batches(labels, fraud_rate=0.1, legitimate_rate=0.002):
+        optimizer.zero_grad()
+        loss_function(private_model(features[rows]), labels[rows]).sum().backward()
+        optimizer.step()
+    """
+
+    def __init__(
+        self,
+        trainer: TorchTrainer,
+        module: torch.nn.Module,
+        optimizer: torch.optim.Optimizer,
+        *,
+        max_grad_norm: float,
+        step_seconds: float = 5.0,
+    ) -> None:
+        """One step spends `step_seconds` of the records' lifetime. The gradient is a sum, with no divisor."""
+        if not 0 < step_seconds <= MAX_STEP_SECONDS:
+            raise InputError(f"step_seconds is {step_seconds}, expected a number in (0, {MAX_STEP_SECONDS:g}]")
+        if not 0 < max_grad_norm < math.inf:
+            raise InputError(f"max_grad_norm is {max_grad_norm}, expected a positive number")
+        _check_module(module)
+        super().__init__(
+            optimizer, noise_multiplier=0.0, max_grad_norm=max_grad_norm, expected_batch_size=None, loss_reduction="sum"
+        )
+        self._trainer, self._step_seconds = trainer, step_seconds
+        self._has_claim = self._has_unsent_step = False
+
+    def iterate_batches(
+        self, labels: ArrayLike, *, fraud_rate: float, legitimate_rate: float, times: ArrayLike | None = None
+    ) -> Iterator[torch.Tensor]:
+        """Yield the row indices of each step when it is due. It calls `synchronize` and `submit`.
+
+        The rates are the probabilities of a record to be in a batch, and must not be computed from the records.
+        `times` are the records' Unix times in seconds, or `datetime64`. It ends when the last record's lifetime does.
+        """
+        if not (0 < fraud_rate <= 1 and 0 < legitimate_rate <= 1):
+            raise InputError(f"fraud_rate is {fraud_rate} and legitimate_rate {legitimate_rate}, expected (0, 1]")
+        rates = np.where(np.ravel(labels) == 1, fraud_rate, legitimate_rate)
+        record_times = np.full(len(rates), np.nan) if times is None else _convert_times(times, len(rates))
+        start_times = None
+        while True:
+            claim = self._wait_for_claim()
+            if start_times is None:
+                start_times = compute_start_times(claim.policy, record_times)
+            if not (is_usable := claim.select_records(start_times)).any():
+                if not (start_times > claim.start_time).any():
+                    if self._has_unsent_step:
+                        self._trainer.submit()
+                    self._trainer.flush()
+                    return
+                continue
+            self.noise_multiplier = compute_noise_multiplier(
+                claim.policy, claim.share, max(fraud_rate, legitimate_rate)
+            )
+            self._has_claim = True
+            yield torch.from_numpy(np.flatnonzero(is_usable & (draw_uniform(len(rates)) <= rates)))
+            if self._has_claim:
+                raise InputError(
+                    "optimizer.step() was not called: a skipped batch, even an empty one, reveals its size"
+                )
+
+    def clip_and_accumulate(self) -> None:
+        """One record's NaN would otherwise show through any noise."""
+        for gradients in self.grad_samples:
+            gradients.nan_to_num_(0.0, 0.0, 0.0)
+        super().clip_and_accumulate()
+
+    def add_noise(self) -> None:
+        if not self._has_claim:
+            raise InputError("optimizer.step() needs a new batch from optimizer.iterate_batches()")
+        self._has_claim, self._has_unsent_step = False, True
+        for parameter in self.params:
+            values = parameter.summed_grad.detach().to("cpu", torch.float32).flatten().clone()
+            add_gaussian_noise(values.numpy(), self.noise_multiplier * self.max_grad_norm)
+            parameter.grad, parameter.summed_grad = values.to(parameter).view_as(parameter), None
+
+    def _wait_for_claim(self) -> Claim:
+        trainer, discard_count = self._trainer, self._trainer.discard_count
+        while True:
+            trainer.synchronize()
+            if self._has_unsent_step and trainer.should_submit():
+                trainer.submit()
+                self._has_unsent_step = False
+            if (claim := trainer.claim_budget(self._step_seconds)) is not None:
+                break
+            if trainer.stop_event.wait(min(_POLL_SECONDS, self._step_seconds)):
+                raise WaitCancelledError("stop_event was set while the next step was not yet due")
+        trainer.synchronize()
+        if trainer.discard_count != discard_count:
+            self.state.clear()  # Its moments would bring discarded steps back.
+            self._has_unsent_step = False
+        return claim
+
+
+def _convert_times(times: ArrayLike, row_count: int) -> Any:
+    array = np.asarray(times)
+    if array.shape != (row_count,) or array.dtype.kind not in "Mif":
+        raise InputError(f"times has shape {array.shape} and type {array.dtype}, expected {row_count} times")
+    return (array - np.datetime64(0, "s")) / np.timedelta64(1, "s") if array.dtype.kind == "M" else array
+
+
+def _check_module(module: torch.nn.Module) -> None:
+    """Refuse layers whose forward pass changes shared tensors, since no noise covers that."""
+    for error in ModuleValidator.validate(module):
+        raise InputError(f"the module cannot be trained privately: {error}")
+    for name, layer in module.named_modules():
+        if getattr(layer, "max_norm", None) is not None or getattr(layer, "running_mean", None) is not None:
+            raise InputError(f"layer {name!r} has max_norm or running statistics, which reveal the records it reads")

@@ -1,0 +1,1 @@
+"""What limits the information about records that leaves a trainer (docs/privacy.md)."""

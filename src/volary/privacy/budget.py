@@ -1,0 +1,63 @@
+"""The privacy budget, as intervals of time (journal/differential-privacy.md). No I/O or clock.
+
+Invariant: every step pays with an interval that no other step has, and reads only the partitions whose lifetime covers
+it. A partition's lifetime follows from its date and the policy, so its steps' shares sum to at most 1. A process claims
+no time from before its own start, so a lost or restored ledger gives no budget back.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
+
+MAX_CLAIM_SECONDS = 900.0
+"""The longest work period. Older unclaimed time is lost, which also limits what a resumed snapshot can claim."""
+
+
+def compute_start_times(policy: PrivacyPolicy, record_times: ArrayLike) -> NDArray[np.float64]:
+    """Return when each record's lifetime begins. Times are Unix seconds, and NaN is a record without a date."""
+    days = np.floor(np.asarray(record_times, np.float64) / SECONDS_PER_DAY)
+    return np.asarray(np.fmax((days + 1 + policy.label_delay_days) * SECONDS_PER_DAY, policy.start_time.timestamp()))
+
+
+@dataclass(frozen=True, slots=True)
+class Claim:
+    """The permission for one noisy step."""
+
+    policy: PrivacyPolicy
+    start_time: float
+    seconds: float
+
+    @property
+    def share(self) -> float:
+        """Of the budget of each partition that the step may read."""
+        return self.seconds / self.policy.lifetime_seconds
+
+    def select_records(self, start_times: NDArray[np.float64]) -> NDArray[np.bool_]:
+        """Return which records the step may read, given their `compute_start_times`."""
+        earliest_time = self.start_time + self.seconds - self.policy.lifetime_seconds
+        return (earliest_time <= start_times) & (start_times <= self.start_time)
+
+
+class Ledger(msgspec.Struct, frozen=True):
+    policy: PrivacyPolicy
+    spent_time: float = 0.0
+    """No time before this can be claimed."""
+    last_sequence: int = 0
+    """The highest sequence number that an update from the claims so far can have."""
+
+    def skip_time(self, time: float) -> Self:
+        return msgspec.structs.replace(self, spent_time=max(self.spent_time, time))
+
+    def claim_time(self, now: float, seconds: float | None = None) -> tuple[Self, Claim | None]:
+        """Claim `seconds`, or all unspent time. The claim is None if that much has not passed."""
+        start_time = max(self.spent_time, now - max(MAX_CLAIM_SECONDS, seconds or 0))
+        seconds = seconds or min(now - start_time, self.policy.lifetime_seconds)
+        if seconds <= 0 or start_time + seconds > now:
+            return self, None
+        return self.skip_time(math.nextafter(start_time + seconds, math.inf)), Claim(self.policy, start_time, seconds)

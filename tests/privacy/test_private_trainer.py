@@ -1,0 +1,246 @@
+"""The budget, the roster's requirement, Opacus and `volary train`, against a real store."""
+
+import json
+import shutil
+import signal
+import time
+import types
+
+import msgspec
+import numpy as np
+import opacus
+import pytest
+import torch
+
+from tests.fraud.test_commands import SPECIFICATION, create_config, run_command, start_trainer
+from tests.support.cluster import run_cluster
+from tests.support.privacy import create_policy
+from tests.support.trainers import (
+    SINGLE_UPDATE,
+    RecordedTrainer,
+    change_roster,
+    create_trainer_config,
+    poll_until,
+    read_merged_values,
+)
+from volary.configuration import save_config
+from volary.fraud.model.network import FraudModel, encode_specification
+from volary.integrations.opacus import PrivateOptimizer
+from volary.privacy.accounting import compute_noise_multiplier
+from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.roster import Parameters
+from volary.trainer import events
+from volary.trainer import privacy as privacy_module
+from volary.trainer import trainer as trainer_module
+from volary.trainer.privacy import LEDGER_FILE_NAME, PrivacyRequiredError
+from volary.trainer.pytorch import TorchTrainer
+
+pytestmark = pytest.mark.integration
+
+POLICY = create_policy(0, 1e5)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(tmp_path, trainer_ids=["bank0/trainer"], parameters=SINGLE_UPDATE) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """The trainers' wall clock. It begins after the time of every version that a test commits."""
+    clock = types.SimpleNamespace(now=time.time() + 1e4)
+    monkeypatch.setattr(trainer_module, "time", types.SimpleNamespace(time=lambda: clock.now))
+    return clock
+
+
+def require_privacy(cluster, policy):
+    cluster.call(change_roster(cluster, lambda roster: msgspec.structs.replace(roster, privacy=policy)))
+
+
+def submit_step(trainer, clock, seconds=10):
+    trainer.synchronize()
+    clock.now += seconds
+    claim = trainer.claim_budget()
+    trainer.flat += 1
+    assert trainer.submit() is not None
+    trainer.flush()
+    return claim
+
+
+def test_roster_stops_updates_without_a_claim_and_discards_their_work(cluster, clock):
+    with RecordedTrainer(cluster) as trainer:
+        trainer.synchronize()
+        trainer.flat += 100
+        require_privacy(cluster, POLICY)
+        poll_until(lambda: trainer.privacy_policy)
+        with pytest.raises(PrivacyRequiredError):
+            trainer.submit()
+    with RecordedTrainer(cluster) as trainer:
+        submit_step(trainer, clock)
+        (event,) = trainer.select_events(events.SubmitEvent)
+    assert read_merged_values(cluster, event.update_id)[1].max() == pytest.approx(1, rel=0.1)
+
+
+def test_roster_can_only_tighten_the_policy(cluster):
+    require_privacy(cluster, POLICY)
+    for policy in (msgspec.UNSET, create_policy(1, 1e5), create_policy(0, 1e6), create_policy(0, 1e5, epsilon=4)):
+        with pytest.raises(VolaryError, match="privacy policy"):
+            require_privacy(cluster, policy)
+    require_privacy(cluster, create_policy(0, 1e5, epsilon=2))
+    with pytest.raises(InputError, match="roster requires"), RecordedTrainer(cluster, privacy=POLICY):
+        pass
+
+
+@pytest.mark.parametrize("fault", ["restart", "restore", "delete", "damage"])
+def test_claims_never_overlap_after_a_fault_of_the_directory(cluster, clock, tmp_path, fault):
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        submit_step(trainer, clock)
+    shutil.copytree(directory := trainer.config.state_directory, tmp_path / "backup")
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        submit_step(trainer, clock, 1)
+        earlier_claim = submit_step(trainer, clock)
+    if fault in ("restore", "delete"):
+        shutil.rmtree(directory)
+    if fault == "restore":
+        shutil.copytree(tmp_path / "backup", directory)
+    if fault == "damage":
+        (directory / LEDGER_FILE_NAME).write_bytes(b"\xff")
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        submit_step(trainer, clock, 1)
+        claim = submit_step(trainer, clock)
+    assert claim.start_time >= earlier_claim.start_time + earlier_claim.seconds
+
+
+def test_restored_directory_with_an_old_clock_claims_no_time_before_the_head(cluster, clock):
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        submit_step(trainer, clock)
+    shutil.rmtree(trainer.config.state_directory)
+    clock.now = time.time() - 5000
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        trainer.claim_budget()
+        clock.now += 100
+        assert trainer.claim_budget() is None
+
+
+def test_copy_discards_steps_whose_time_the_original_has_spent(cluster, clock, tmp_path):
+    with (
+        RecordedTrainer(cluster, privacy=POLICY) as original,
+        RecordedTrainer(cluster, privacy=POLICY, state_directory=tmp_path / "copy") as copy,
+    ):
+        clock.now += 10
+        assert copy.claim_budget() is not None
+        copy.flat += 1
+        submit_step(original, clock)
+        poll_until(lambda: copy.synchronize() == 1)
+        assert copy.submit() is None
+        assert copy.claim_budget() is None
+        assert not copy.select_events(events.SubmitEvent)
+
+
+def test_no_claim_is_returned_unless_it_is_saved(cluster, clock, monkeypatch):
+    def fail_write(*_):
+        raise OSError("no space")
+
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        clock.now += 10
+        monkeypatch.setattr(privacy_module, "write_file_atomically", fail_write)
+        with pytest.raises(VolaryError, match="cannot save the privacy budget"):
+            trainer.claim_budget()
+
+
+def test_ledger_keeps_its_policy(cluster, clock):
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        submit_step(trainer, clock)
+    with RecordedTrainer(cluster) as trainer:
+        assert trainer.privacy_policy == POLICY
+    with pytest.raises(InputError, match="again"), RecordedTrainer(cluster, privacy=create_policy(5, 1e5)):
+        pass
+
+
+def test_holdout_is_not_scored(cluster, clock):
+    calls = []
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        trainer.set_holdout(np.arange(100.0)[:, None], np.arange(100) % 2, lambda rows: calls.append(1) or rows[:, 0])
+        calls.clear()
+        for _ in range(20):
+            submit_step(trainer, clock)
+    assert not calls
+
+
+@pytest.fixture
+def linear_cluster(tmp_path):
+    tensors = {"weight": np.zeros((1, 2000), np.float32)}
+    with run_cluster(tmp_path, trainer_ids=["bank0/trainer"], parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
+        yield cluster
+
+
+@pytest.mark.filterwarnings("ignore:Full backward hook")
+def test_opacus_clips_a_canary_and_adds_the_noise_of_its_share(linear_cluster, seeded_noise):
+    """Record 0 is the canary, and record 1 has a gradient that is not finite. No other record has a gradient."""
+    policy, model = create_policy(time.time() - 1, 1000, epsilon=100), torch.nn.Linear(2000, 1, bias=False)
+    features, labels, gradients, row_counts = torch.zeros(1000, 2000), np.arange(1000) < 200, [], []
+    features[0, 0], features[1, 1] = 1e6, torch.inf
+    config = create_trainer_config(linear_cluster, privacy=policy, min_submit_interval_seconds=0)
+    with TorchTrainer(config, model) as trainer:
+        sgd = torch.optim.SGD(model.parameters(), 1e-3)
+        optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=2.0, step_seconds=0.01)
+        private_model, start_time = opacus.GradSampleModule(model, loss_reduction="sum"), time.time()
+        for rows in optimizer.iterate_batches(labels, fraud_rate=0.5, legitimate_rate=0.1):
+            optimizer.zero_grad()
+            private_model(features[rows]).sum().backward()
+            optimizer.step()
+            gradients.append(model.weight.grad.numpy().ravel().copy())
+            row_counts.append(np.bincount(labels[rows.numpy()]))
+            if len(gradients) >= 50 and trainer.version >= 2:
+                break
+        assert time.time() - start_time >= 0.4
+        optimizer.zero_grad()
+        private_model(features).sum().backward()
+        with pytest.raises(InputError, match="new batch"):
+            optimizer.step()
+    deviation = 2.0 * compute_noise_multiplier(policy, 1e-5, 0.5)
+    assert np.std(gradients[:50]) == pytest.approx(deviation, rel=0.02)
+    assert np.mean(row_counts[:50], axis=0) == pytest.approx([80, 100], rel=0.1)
+
+
+def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluster):
+    model = torch.nn.Linear(2000, 1, bias=False)
+    config = create_trainer_config(linear_cluster, privacy=create_policy(0, 1e5, label_delay_days=0))
+    with TorchTrainer(config, model) as trainer:
+        sgd, rates = torch.optim.SGD(model.parameters()), {"fraud_rate": 1, "legitimate_rate": 1}
+        optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=1, step_seconds=0.01)
+        assert list(optimizer.iterate_batches([0, 1], **rates)) == []
+        times = np.datetime64(int(time.time()), "s") - np.array([1, 0, 9], "timedelta64[D]")
+        batches = optimizer.iterate_batches([0, 1, 1], times=times, **rates)
+        assert 2 not in next(batches).tolist()
+        with pytest.raises(InputError, match="was not called"):
+            next(batches)
+        for layer in (torch.nn.BatchNorm1d(2, affine=False), torch.nn.Embedding(2, 2, max_norm=1)):
+            with pytest.raises(InputError):
+                PrivateOptimizer(trainer, layer, sgd, max_grad_norm=1)
+
+
+def test_running_train_commands_become_private_when_the_roster_requires_it(tmp_path):
+    with run_cluster(
+        tmp_path,
+        trainer_ids=["bank0/trainer", "bank1/trainer"],
+        parameters=Parameters(buffer_size=2, max_byzantine_count=0),
+        tensors=FraudModel(SPECIFICATION).tensors,
+        application=encode_specification(SPECIFICATION),
+    ) as cluster:
+        configs = [create_config(cluster, index, min_submit_interval_seconds=0.1) for index in range(2)]
+        save_config(admin_path := tmp_path / "admin.toml", cluster.get_client_config(cluster.admin_id))
+
+        def read_sequences():
+            paths = [config.state_directory / LEDGER_FILE_NAME for config in configs]
+            return np.array([json.loads(path.read_text())["last_sequence"] if path.exists() else 0 for path in paths])
+
+        with start_trainer(configs[0]) as first:
+            poll_until((configs[0].state_directory / "outbox").exists, 120)
+            assert "epsilon" in run_command("consortium", "require-privacy", admin_path, "--epsilon", 8)
+            with start_trainer(configs[1]) as second:
+                poll_until(lambda: read_sequences().min() >= 6, 200)
+                for process in (first, second):
+                    process.send_signal(signal.SIGTERM)
+                    assert process.wait(60) == 0
