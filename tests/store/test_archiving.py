@@ -11,16 +11,21 @@ from msgspec.structs import replace
 
 from tests.support.archiving import is_hot, read_history, shorten_segments, wait_until_archived
 from tests.support.cluster import wait_until
+from tests.support.faulty_replica import FaultyReplica
 from tests.support.retention import ModelCluster, create_retention
 from tests.support.trainers import change_roster
 from volary.client.download import download_version
 from volary.identity import provisioning
 from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Roster
 from volary.protocol.update import compute_update_id
+from volary.store.blobs.directory import Blob
+from volary.store.ledger.view import CUT_AT_OWN_REVISION
 from volary.store.quorum.verdicts import Verdict
 from volary.store.segments import directory as archive_directory
 from volary.store.segments.catalog import Catalog, save_catalog
@@ -277,8 +282,49 @@ async def test_packed_chain_is_archived_once_the_roster_requires_certificates(tm
         await asyncio.to_thread(replica.blobs.directory.pack_chain_blobs)
         await replica.archiver.archive_versions()
         assert not get_archive(cluster, 0).exists()
+
+        async def has_backlog():
+            return "archive_backlog" in [problem.code for problem in (await cluster.admin.get_status()).health.problems]
+
+        await wait_until(has_backlog)
         await change_roster(cluster, lambda roster: replace(roster, requires_certificates=True))
         await wait_until_archived(cluster, history[11][0])
         assert [version for version, item in history.items() if is_hot(replica, item[0])] == [0, 12, 13, 14, 15]
+        await wait_until(lambda: not replica.get_health().inventory.unarchived_count)
+        assert not await has_backlog()
         await cluster.restart_replica(0, RETENTION, "blobs/packs/locations.sqlite")
         assert await read_history(cluster.admin, 15) == history
+
+
+async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_path, monkeypatch):
+    async with ModelCluster(tmp_path, RETENTION, 3) as cluster:
+        with monkeypatch.context() as patch:
+            patch.setattr("volary.store.segments.catalog.SEGMENT_VERSION_COUNT", 1024)
+            await cluster.advance_head(7)
+            await cluster.wait_for_retention()
+            liar, manifests = FaultyReplica(cluster.replicas[0], patch), await cluster.admin.get_manifests(0, 7)
+            parent = compute_hash(manifests[0])
+            for data in manifests[1:]:
+                data = encode_object(replace(decode_object(data, Manifest), parent=parent, delta_size=1))
+                parent = compute_hash(data)
+                await liar.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, parent, memoryview(data)))
+            for replica in cluster.replicas.values():
+                await replica.chain_verifier.verify_head()
+            await liar.write_ledger(head=replace(liar.replica.ledger.view.head, hash=parent))
+            await wait_until(lambda: all(item.chain.get_hash(7) == parent for item in cluster.replicas.values()))
+        for replica in cluster.replicas.values():
+            await replica.archiver.archive_versions()
+            assert replica.archiver.find_catalog(3) is None
+
+
+async def test_replay_of_an_archived_update_is_not_signed(tmp_path, monkeypatch):
+    async with start_aged_cluster(tmp_path, 3, head_version=7) as (cluster, history):
+        monkeypatch.setattr("volary.store.quorum.chain_verifier._ARCHIVE_TIMEOUT_SECONDS", 60)
+        liar, header = FaultyReplica(cluster.replicas[0], monkeypatch), cluster.create_update(cluster.trainer_ids[0])[0]
+        seal = replace(
+            decode_object(history[7][0], Manifest).seal, version=8, cut=CUT_AT_OWN_REVISION, is_discarded=True
+        )
+        await liar.write_ledger(seal=seal, updates=[(compute_update_id(header), replace(header, base_version=7))])
+        replica = cluster.replicas[1]
+        with pytest.raises(UnavailableError, match="already has an outcome in version 1"):
+            await replica.chain_verifier.verify_buffer((await replica.ledger.refresh()).get_sealed_buffer())

@@ -22,6 +22,8 @@ class Inventory(msgspec.Struct, frozen=True):
     missing_payload_count: int
     has_unreadable_files: bool = False
     """A read error on a delta or a snapshot, which may be transient, can be the cause of `missing_versions`."""
+    unarchived_count: int = 0
+    """The hot versions beyond the usual number, once they make up half a segment."""
 
 
 class VersionCopies(msgspec.Struct, frozen=True):

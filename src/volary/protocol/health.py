@@ -52,6 +52,7 @@ def assess_health(status: Status) -> Health:
             *_find_progress_problems(status),
             *_find_trainer_problems(status),
             *_find_missing_copies(status),
+            *_find_archive_backlogs(status),
             *_find_storage_problems(status),
             *_find_overdue_versions(status),
             *_find_evaluation_gap(status),
@@ -142,6 +143,14 @@ def _find_replica_problems(status: Status) -> Iterator[Problem]:
             title = f"{replica.member_id} {_REPLICA_STATES.get(replica.state, f'is {replica.state}')}"
             detail = replica.etcd_error or f"{ready_count} of {count} replicas ready; commits need {count // 2 + 1}"
             yield Problem(ProblemCode.REPLICA_NOT_READY, Severity.WARNING, title, detail)
+
+
+def _find_archive_backlogs(status: Status) -> Iterator[Problem]:
+    for replica in status.replicas:
+        if count := replica.inventory and replica.inventory.unarchived_count:
+            title = f"{replica.member_id} has not archived {count:,} old versions"
+            detail = "check the archive directories, and after an upgrade run `volary consortium require-certificates`"
+            yield Problem(ProblemCode.ARCHIVE_BACKLOG, Severity.WARNING, title, detail)
 
 
 def _find_storage_problems(status: Status) -> Iterator[Problem]:

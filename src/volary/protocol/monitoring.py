@@ -30,6 +30,7 @@ class ProblemCode(StrEnum):
     REPLICA_NOT_READY = "replica_not_ready"
     STORAGE_NODE_NOT_READY = "storage_node_not_ready"
     UNRECOVERABLE = "unrecoverable"
+    ARCHIVE_BACKLOG = "archive_backlog"
     UNDER_REPLICATED = "under_replicated"
     LOST_REVOCATIONS = "lost_revocations"
     MISMATCH = "mismatch"

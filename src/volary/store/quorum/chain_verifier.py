@@ -31,6 +31,9 @@ from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import LedgerHead
 from volary.store.peers.replication import ReplicatedBlobs
 
+_ARCHIVE_TIMEOUT_SECONDS = 1.0
+"""Per buffer."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -149,17 +152,19 @@ class ChainVerifier:
 
     async def _find_archived_outcomes(self, buffer: SealedBuffer, roster: Roster) -> dict[str, Outcome]:
         """The step checks the base version of each update that it reads, and an outcome is later than that. Any other
-        update can only be rejected again, so it is compared with as much of the archive as this replica can read."""
-        outcomes, first_hot_version = {}, self._chain.first_hot_version
-        for entry in buffer.entries if first_hot_version else ():
+        update can only be rejected again, so it is compared with as much of the archive as responds in time."""
+        chain, outcomes, unread_ids = self._chain, [], []
+        for entry in buffer.entries if chain.first_hot_version else ():
             if get_sealed_rejection_reason(entry, buffer.seal, roster):
-                with contextlib.suppress(UnavailableError):
-                    outcomes[entry.update_id] = await self._chain.find_archived_outcome(
-                        entry.update_id, asks_peers=False
-                    )
-            elif entry.base_version < first_hot_version:
-                outcomes[entry.update_id] = await self._chain.find_archived_outcome(entry.update_id, entry.base_version)
-        return {update_id: outcome for update_id, outcome in outcomes.items() if outcome}
+                unread_ids.append(entry.update_id)
+            elif entry.base_version < chain.first_hot_version:
+                outcomes.append(await chain.find_archived_outcome(entry.update_id, entry.base_version))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ARCHIVE_TIMEOUT_SECONDS):
+                for update_id in unread_ids:
+                    with contextlib.suppress(UnavailableError):
+                        outcomes.append(await chain.find_archived_outcome(update_id, asks_peers=False))
+        return {outcome.update_id: outcome for outcome in outcomes if outcome}
 
     def _get_manifest(self, version: int) -> Manifest:
         for data in self._chain.get_manifests(version, version):

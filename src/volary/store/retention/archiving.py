@@ -40,7 +40,7 @@ class Archiver:
         blobs: ReplicatedBlobs,
         repair: SegmentRepair,
         certify: Callable[[CheckpointStatement], Awaitable[Signed]],
-        get_verified_version: Callable[[], int],
+        get_verified_hash: Callable[[int], str | None],
         list_retained_ranges: Callable[[], Sequence[VersionRange]],
         update_version_count: int,
     ) -> None:
@@ -51,7 +51,7 @@ class Archiver:
         self._blobs = blobs
         self._repair = repair
         self._certify = certify
-        self._get_verified_version = get_verified_version
+        self._get_verified_hash = get_verified_hash
         self._list_retained_ranges = list_retained_ranges
         self._update_version_count = update_version_count
         self._written_segments: list[Segment] = []
@@ -71,7 +71,7 @@ class Archiver:
         first_hot_version = self._chain.first_hot_version
         segments = [segment for segment in self._written_segments if segment.first >= first_hot_version]
         is_intact = all(map(self._segments.directory.has_segment, segments))
-        if segments and not (is_intact and self._chain.get_hash(segments[-1].last) == segments[-1].hash):
+        if segments and not (is_intact and self._get_verified_hash(segments[-1].last) == segments[-1].hash):
             segments = []
         self._written_segments = segments
         return segments
@@ -110,7 +110,7 @@ class Archiver:
     def _find_due_versions(self) -> VersionRange | None:
         segments, count = self._list_uncertified_segments(), catalogs.SEGMENT_VERSION_COUNT
         versions = self._chain.list_hot_versions(segments[-1].last + 1 if segments else 0, 2 * count)
-        is_due = len(versions) == 2 * count and versions[-1] <= self._get_verified_version()
+        is_due = len(versions) == 2 * count and self._get_verified_hash(versions[-1])
         return (versions[0], versions[count - 1]) if is_due else None
 
     async def _write_segment(self, first: int, last: int) -> Segment:

@@ -72,7 +72,10 @@ class InventoryChecker:
         ranges = merge_ranges([*collect_ranges(versions), *self._segment_repair.list_missing_versions()])
         # A read error may have ended just after `model_versions` was listed.
         may_be_unreadable = bool(model_versions) and (has_unreadable_files or self._had_unreadable_files)
-        self.inventory = Inventory(current_plan.oldest_version, ranges, payload_count, may_be_unreadable)
+        unarchived_count = self._segment_repair.count_unarchived_versions(plan.head_version, plan.lost_versions)
+        self.inventory = Inventory(
+            current_plan.oldest_version, ranges, payload_count, may_be_unreadable, unarchived_count
+        )
         self._had_unreadable_files = has_unreadable_files
         self._head_version, self._unfetched_ids = plan.head_version, unfetched_ids
         self._complete_time = -math.inf if ranges or payload_count or not was_clean else time.monotonic()

@@ -68,6 +68,8 @@ class ArchiveDirectory:
         self.segments: set[Segment] = set()
         """Those with a file, which may belong to another history."""
         self._runs: set[Run] = set()
+        self._selection_key = 0, 0
+        self._selection: tuple[list[Run], list[int]] = [], []
         self._overdue_reads: set[Future[Any]] = set()
         self.damaged_names: set[str] = set()
         """The files in which a read has failed since they were written."""
@@ -140,20 +142,22 @@ class ArchiveDirectory:
     def has_run(self, run: Run) -> bool:
         return run in self._runs and run.file_name not in self.damaged_names
 
-    def select_runs(self, segments: Sequence[Segment], first_ordinal: int = 0) -> tuple[list[Run], list[int]]:
-        """Return the largest runs that cover `segments` from `first_ordinal` on, and the ordinals that none covers.
+    def select_runs(self, segments: Sequence[Segment]) -> tuple[list[Run], list[int]]:
+        """Return the largest runs that cover `segments`, and the ordinals that none covers, both newest first.
 
-        Both lists start with the newest.
+        The result is cached, since it takes time in proportion to the number of those ordinals.
         """
-        runs, uncovered_ordinals, stack = [], [], list_merged_runs(segments)
-        while stack and (run := stack.pop()).start + run.size > first_ordinal:
-            if self.has_run(run):
-                runs.append(run)
-            elif run.size == 1:
-                uncovered_ordinals.append(run.start)
-            else:
-                stack += run.list_children(segments)
-        return runs, uncovered_ordinals
+        if (key := (len(segments), self.change_count)) != self._selection_key:
+            runs, uncovered_ordinals, stack = [], [], list_merged_runs(segments)
+            while stack:
+                if self.has_run(run := stack.pop()):
+                    runs.append(run)
+                elif run.size == 1:
+                    uncovered_ordinals.append(run.start)
+                else:
+                    stack += run.list_children(segments)
+            self._selection_key, self._selection = key, (runs, uncovered_ordinals)
+        return self._selection
 
     async def read_part(self, segment: Segment, index: int) -> bytes:
         def read_file() -> bytes:

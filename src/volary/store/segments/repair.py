@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from volary.protocol.errors import UnavailableError
-from volary.protocol.version_ranges import VersionRanges, merge_ranges
+from volary.protocol.version_ranges import VersionRanges, count_versions, merge_ranges, subtract_ranges
+from volary.store.segments import catalog as catalogs
 from volary.store.segments.catalog import Catalog, Segment
 from volary.store.segments.encoding import MANIFEST_PART, decode_block, decode_manifests
 from volary.store.segments.files import iterate_parts
@@ -58,6 +59,12 @@ class SegmentRepair:
         segments = self._segments.catalog.segments
         ordinals = self._missing_ordinals if self._directory.is_listed else ()
         return merge_ranges((segments[ordinal].first, segments[ordinal].last) for ordinal in ordinals)
+
+    def count_unarchived_versions(self, head_version: int, lost_versions: VersionRanges) -> int:
+        """As in `Inventory`."""
+        hot_versions = subtract_ranges([(self._segments.catalog.last_version + 1, head_version)], lost_versions)
+        count = count_versions(hot_versions) - 2 * catalogs.SEGMENT_VERSION_COUNT
+        return count if 2 * count >= catalogs.SEGMENT_VERSION_COUNT else 0
 
     async def list_files_if_due(self) -> None:
         if time.monotonic() - self._listing_time > LISTING_INTERVAL_SECONDS:

@@ -52,6 +52,7 @@ class SegmentStore:
         self._verifier = verifier
         self.directory = ArchiveDirectory(data_directory / ARCHIVE_DIRECTORY_NAME, min_free_bytes)
         self.catalog = load_catalog(self._catalog_path)
+        self._decoding_slots = asyncio.Semaphore(2)
         self._catalog_lock = asyncio.Lock()
         self._manifests: dict[Segment, SegmentManifests] = {}
         self._last_block: tuple[tuple[Segment, int], bytes, list[memoryview]] | None = None
@@ -105,7 +106,7 @@ class SegmentStore:
         """Return the first copy that `decode_part` accepts, and its result."""
         try:
             part = await self.directory.read_part(segment, index)
-            return part, await asyncio.to_thread(decode_part, part)
+            return part, await self._decode_part(decode_part, part)
         except IntegrityError as error:
             self.directory.report_damage(segment.file_name, error)
             cause = str(error)
@@ -115,8 +116,13 @@ class SegmentStore:
         for peer in random.sample(peers, len(peers)):
             with contextlib.suppress(UnavailableError, IntegrityError):
                 if body := await self._peers.fetch_resource(peer, f"/v1/peer/segments/{segment.file_name}/{index}"):
-                    return body, await asyncio.to_thread(decode_part, body)
+                    return body, await self._decode_part(decode_part, body)
         raise UnavailableError(f"no reachable replica can read versions {segment.first} to {segment.last}: {cause}")
+
+    async def _decode_part(self, decode_part: Callable[[bytes], T], part: bytes) -> T:
+        """However many members read the archive, they occupy few threads of the executor in which commits fsync."""
+        async with self._decoding_slots:
+            return await asyncio.to_thread(decode_part, part)
 
     async def read_manifests(self, segment: Segment) -> SegmentManifests:
         if (manifests := self._manifests.pop(segment, None)) is None:
@@ -165,8 +171,11 @@ class SegmentStore:
     async def find_local_locations(self, name: str, min_version: int = 0) -> tuple[list[tuple[int, int]], bool]:
         """Return where the index has `name`, and whether it covers every version from `min_version` on."""
         catalog = self.catalog
-        runs, uncovered_ordinals = self.directory.select_runs(catalog.segments, catalog.find_ordinal(min_version))
-        return await self.directory.find_locations(runs, name), not uncovered_ordinals
+        runs, uncovered_ordinals = self.directory.select_runs(catalog.segments)
+        first_ordinal = catalog.find_ordinal(min_version)
+        runs = [run for run in runs if run.start + run.size > first_ordinal]
+        is_complete = not uncovered_ordinals or uncovered_ordinals[0] < first_ordinal
+        return await self.directory.find_locations(runs, name), is_complete
 
     async def search_versions(
         self, name: str, inspect_version: _Inspector[T], min_version: int = 0, asks_peers: bool = True
