@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import shutil
 import threading
 
@@ -328,3 +329,21 @@ async def test_replay_of_an_archived_update_is_not_signed(tmp_path, monkeypatch)
         replica = cluster.replicas[1]
         with pytest.raises(UnavailableError, match="already has an outcome in version 1"):
             await replica.chain_verifier.verify_buffer((await replica.ledger.refresh()).get_sealed_buffer())
+
+
+async def test_read_errors_in_the_archive_end_without_a_restart(tmp_path, monkeypatch):
+    def raise_read_error(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    async with start_aged_cluster(tmp_path, 1) as (cluster, history):
+        run_paths = set(get_archive(cluster, 0).glob("*.index"))
+        with monkeypatch.context() as patch:
+            for module in ("files", "runs"):
+                patch.setattr(f"volary.store.segments.{module}.read_file_range", raise_read_error)
+            with pytest.raises(UnavailableError):
+                await cluster.replicas[0].outcomes.find_outcome(history[5][2][0].update_id)
+            await wait_for_state(cluster, 0, "repairing")
+            await cluster.advance_head(1)
+        await wait_for_state(cluster, 0, "ready")
+        assert await read_history(cluster.admin, 15) == history
+        assert run_paths <= set(get_archive(cluster, 0).iterdir())

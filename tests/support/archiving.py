@@ -13,6 +13,7 @@ def shorten_segments(monkeypatch):
     for module in ("segments.encoding", "segments.store", "recovery.segment_sources"):
         monkeypatch.setattr(f"volary.store.{module}.BLOCK_VERSION_COUNT", 2)
     monkeypatch.setattr("volary.store.segments.repair.LISTING_INTERVAL_SECONDS", 0.2)
+    monkeypatch.setattr("volary.store.segments.repair.DAMAGE_PAUSE_SECONDS", 0.1)
     monkeypatch.setattr("volary.store.chain.index.MANIFEST_CACHE_SECONDS", 2.0)
     monkeypatch.setattr("volary.store.chain.index._CHECKPOINT_POLL_SECONDS", 0.5)
     for name in ("ARCHIVE_INTERVAL", "RETENTION_INTERVAL", "INVENTORY_INTERVAL"):

@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, list_files, sync_directory
 from volary.protocol.errors import InputError, IntegrityError, UnavailableError
 from volary.store.segments.catalog import Segment, parse_segment_name
-from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME, read_part, write_segment_file
+from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME, iterate_parts, read_part, write_segment_file
 from volary.store.segments.runs import (
     Entries,
     Run,
@@ -33,6 +33,7 @@ T = TypeVar("T")
 
 READ_TIMEOUT_SECONDS = 1.5
 """Below the stall timeouts of clients and peers."""
+SCRUB_BYTES_PER_SECOND = 20e6
 _READ_THREAD_COUNT = 2
 
 logger = logging.getLogger(__name__)
@@ -213,7 +214,8 @@ class ArchiveDirectory:
         for run in list_merged_runs(segments):
             await self._merge_children(run, segments)
         runs, _ = self.select_runs(segments)
-        if unused_runs := {run for run in self._runs.difference(runs) if run.start + run.size <= len(segments)}:
+        other_runs = self._runs.difference(runs, list_merged_runs(segments))
+        if unused_runs := {run for run in other_runs if run.start + run.size <= len(segments)}:
             self._runs -= unused_runs
             await self.run_in_background(lambda: self._delete_runs(unused_runs))
 
@@ -244,13 +246,30 @@ class ArchiveDirectory:
         self._add_run(run)
         return True
 
-    async def verify_file(self, name: str, read_file: Callable[[Path], Iterator[int]], bytes_per_second: float) -> None:
-        """`read_file` yields the size of each piece that it has verified. Damage is added to `damaged_names`."""
+    def list_damaged_runs(self) -> list[Run]:
+        return [run for run in self._runs if run.file_name in self.damaged_names]
+
+    async def verify_segment(self, segment: Segment) -> bool:
+        return await self._verify_file(segment.file_name, lambda path: map(len, iterate_parts(path, segment)))
+
+    async def verify_run(self, run: Run) -> bool:
+        """A run that is readable again is used again, since its segments may take hours to read."""
+        is_intact = await self._verify_file(run.file_name, lambda path: (item.nbytes for item in iterate_entries(path)))
+        if is_intact and run in self._runs and not self.has_run(run):
+            self._add_run(run)
+        return is_intact
+
+    async def _verify_file(self, name: str, read_file: Callable[[Path], Iterator[int]]) -> bool:
+        """Read at a bounded rate. `read_file` yields the size of each piece that it has verified."""
 
         def iterate_sizes() -> Iterator[int]:
-            with contextlib.suppress(UnavailableError), self._detect_damage(name):
+            with self._detect_damage(name):
                 yield from read_file(self._path / name)
 
         sizes = iterate_sizes()
-        while (size := await self.run_in_background(lambda: next(sizes, None))) is not None:
-            await asyncio.sleep(size / bytes_per_second)
+        try:
+            while (size := await self.run_in_background(lambda: next(sizes, None))) is not None:
+                await asyncio.sleep(size / SCRUB_BYTES_PER_SECOND)
+        except UnavailableError:
+            return False
+        return True

@@ -5,21 +5,19 @@ import functools
 import math
 import random
 import time
-from collections.abc import Iterator
-from pathlib import Path
 
 from volary.protocol.errors import UnavailableError
 from volary.protocol.version_ranges import VersionRanges, count_versions, merge_ranges, subtract_ranges
 from volary.store.segments import catalog as catalogs
 from volary.store.segments.catalog import Catalog, Segment
 from volary.store.segments.encoding import MANIFEST_PART, decode_block, decode_manifests
-from volary.store.segments.files import iterate_parts
-from volary.store.segments.runs import Run, iterate_entries
+from volary.store.segments.runs import Run
 from volary.store.segments.store import SegmentStore
 from volary.store.segments.writer import SegmentWriter
 
 LISTING_INTERVAL_SECONDS = 30.0
-SCRUB_BYTES_PER_SECOND = 20e6
+DAMAGE_PAUSE_SECONDS = 10.0
+"""After a damaged file, so that an outage of the volume does not mark every file for repair."""
 MIN_SCRUB_SECONDS = 86400.0
 """From the start of one pass to the next."""
 _SEGMENTS_PER_MERGE = 64
@@ -75,6 +73,8 @@ class SegmentRepair:
         """Fetch and index what is missing, newest first. Raise the first error after the other repairs."""
         if not (catalog := self._segments.catalog).segments or not self._directory.is_listed:
             return
+        for run in self._directory.list_damaged_runs():
+            await self._directory.verify_run(run)
         self._update_status()
         missing, unindexed = set(self._missing_ordinals), set(self._unindexed_ordinals)
         errors: list[UnavailableError] = []
@@ -110,22 +110,11 @@ class SegmentRepair:
         if not directory.is_listed or time.monotonic() - self._scrub_time < MIN_SCRUB_SECONDS:
             return
         self._scrub_time = time.monotonic()
-        checks = [functools.partial(self._scrub_segment, segment) for segment in catalog.segments] + [
-            functools.partial(self._scrub_run, run) for run in directory.select_runs(catalog.segments)[0]
-        ]
-        for check in random.sample(checks, len(checks)):
-            await check()
-
-    async def _scrub_segment(self, segment: Segment) -> None:
-        def iterate_sizes(path: Path) -> Iterator[int]:
-            return map(len, iterate_parts(path, segment))
-
-        if self._directory.has_segment(segment):
-            await self._directory.verify_file(segment.file_name, iterate_sizes, SCRUB_BYTES_PER_SECOND)
-
-    async def _scrub_run(self, run: Run) -> None:
-        def iterate_sizes(path: Path) -> Iterator[int]:
-            return (entries.nbytes for entries in iterate_entries(path))
-
-        if self._directory.has_run(run):
-            await self._directory.verify_file(run.file_name, iterate_sizes, SCRUB_BYTES_PER_SECOND)
+        files: list[Segment | Run] = [*catalog.segments, *directory.select_runs(catalog.segments)[0]]
+        for file in random.sample(files, len(files)):
+            if isinstance(file, Run):
+                is_intact = not directory.has_run(file) or await directory.verify_run(file)
+            else:
+                is_intact = not directory.has_segment(file) or await directory.verify_segment(file)
+            if not is_intact:
+                await asyncio.sleep(DAMAGE_PAUSE_SECONDS)
