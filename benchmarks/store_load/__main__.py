@@ -5,7 +5,8 @@ On one machine:
     python -m benchmarks.store_load run DIRECTORY --parameter-count 50000000 --rate 80
 
 On separate machines: `prepare`, copy DIRECTORY to the same path everywhere, run `volary store init` and
-`volary store run` on each DIRECTORY/replica<i>.toml, then `generate` on one or more machines, and `report`.
+`volary store run` on each DIRECTORY/replica<i>.toml and `volary storage run` on each DIRECTORY/storage<i>.toml, then
+`generate` on one or more machines, and `report`.
 
 For faults on separate machines, `prepare --is-audited`, and run `audit` beside the generator for longer than it. The
 report summarizes each fault that has `fault` and `fault_end` events in any history*.jsonl file.
@@ -25,7 +26,7 @@ from benchmarks.store_load.audit import audit_load
 from benchmarks.store_load.generator import generate_load
 from benchmarks.store_load.local import FIRST_PORT, run_locally
 from benchmarks.store_load.report import create_report
-from benchmarks.store_load.setup import Run, prepare_run
+from benchmarks.store_load.setup import Run, Storage, prepare_run
 from volary.limits import raise_descriptor_limit
 from volary.testbed.launch.linux import join_network_namespace
 from volary.testbed.network import enter_private_network
@@ -88,6 +89,11 @@ def parse_arguments():
     parser.add_argument("--congestion-control", help="run: default that of the system")
     parser.add_argument("--kill-count", type=int, default=0, help="run: replicas that die without a reset")
     parser.add_argument("--kill-at", type=float, default=0, help="run: seconds after the load starts")
+    parser.add_argument("--storage-count", type=int, default=0, help="run: storage nodes")
+    parser.add_argument("--storage-mbps", type=float, default=1000, help="run, prepare")
+    parser.add_argument("--storage-kill-count", type=int, default=0, help="run: storage nodes that die at --kill-at")
+    parser.add_argument("--downlink", type=int, help="run, prepare: bytes of deltas a second, for scaled links")
+    parser.add_argument("--storage-hosts", nargs="+", default=(), help="prepare: one per storage node")
     parser.add_argument("--hosts", nargs="+", help="prepare: one per replica")
     parser.add_argument("--data-root", type=Path, help="prepare: where replicas keep their data")
     parser.add_argument("--is-audited", action="store_true", help="prepare: keep payloads for `audit`")
@@ -103,7 +109,10 @@ def main():
     raise_descriptor_limit()
     if options.action == "prepare":
         sizes = (options.parameter_count, options.identity_count)
-        return prepare_run(options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root, options.is_audited)
+        storage = Storage(options.storage_hosts, options.storage_mbps, options.downlink)
+        return prepare_run(
+            options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root, options.is_audited, storage
+        )
     if options.action == "generate":
         return run_generators(options)
     if options.action == "audit":

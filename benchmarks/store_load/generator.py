@@ -10,6 +10,7 @@ import time
 from benchmarks.store_load.setup import TRAINERS_PER_BANK, create_payloads, get_trainer_id
 from volary.client.download import CONCURRENT_FETCH_COUNT
 from volary.client.store_client import POLL_SECONDS, StoreClient
+from volary.codec.slicing import compute_payload_root
 from volary.codec.sparse import get_max_payload_size
 from volary.concurrency import cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
@@ -28,12 +29,12 @@ RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)
 
 
 class Identity:
-    def __init__(self, index, client, payload, history, on_idle):
+    def __init__(self, index, client, payload, slice_root, history, on_idle):
         self.index, self.trainer = index, get_trainer_id(index)
         self.period = random.Random(index).paretovariate(1.0)
         self.due_time = random.Random(-index).random() * self.period
         self._client, self._payload, self._payload_hash = client, payload, compute_hash(payload)
-        self._history, self._on_idle = history, on_idle
+        self._slice_root, self._history, self._on_idle = slice_root, history, on_idle
         self._sequence, self._update_id, self._version = 0, None, -1
 
     async def connect(self):
@@ -47,7 +48,8 @@ class Identity:
         await transport.aclose()
 
     async def submit_update(self):
-        header = UpdateHeader(self.trainer, self._sequence + 1, self._version, self._payload_hash)
+        root = self._slice_root if self._client.storage.is_listed else ""
+        header = UpdateHeader(self.trainer, self._sequence + 1, self._version, self._payload_hash, slice_root=root)
         update_id = self._update_id = compute_update_id(header)
         self._history.record_event(SubmitEvent(self.trainer, update_id, self._version, len(self._payload)))
         try:
@@ -142,10 +144,14 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
         identities, clients = [], []
         for index, payload in zip(indices, create_payloads(run.layout, indices), strict=True):
             client = StoreClient(run.get_client_config(get_trainer_id(index)), CLIENT_TIMEOUT)
-            identities.append(Identity(index, await stack.enter_async_context(client), payload, history, add_idle))
+            await stack.enter_async_context(client)
+            root = compute_payload_root(run.layout, payload)
+            identities.append(Identity(index, client, payload, root, history, add_idle))
             add_idle(identities[-1])
             clients.append(client)
-        await clients[0].get_roster()
+        roster, _ = await clients[0].get_roster()
+        for client in clients:
+            client.storage.apply_roster(roster)
         for client in clients[1:]:  # A running trainer has the roster already.
             client.replace_replica_list(clients[0].replica_list)
         async with asyncio.TaskGroup() as group:

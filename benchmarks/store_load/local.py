@@ -14,19 +14,21 @@ from pathlib import Path
 import psutil
 
 from benchmarks.store_load.delay import delay_site
-from benchmarks.store_load.setup import Run, prepare_run
+from benchmarks.store_load.setup import Run, Storage, prepare_run
 from volary.testbed.network import ShapedNetwork, run_batch
 
 FIRST_PORT = 7000
 
 
 @contextlib.contextmanager
-def start_replica(site, directory, index, cores):
-    command, config = [sys.executable, "-m", "volary", "store"], directory / f"replica{index}.toml"
-    subprocess.run([*command, "init", config], check=True, stdout=subprocess.DEVNULL)
+def start_node(site, config, group, cores):
+    """`group` is the command group: `store` or `storage`."""
+    command = [sys.executable, "-m", "volary", group]
+    if group == "store":
+        subprocess.run([*command, "init", config], check=True, stdout=subprocess.DEVNULL)
     if cores:
         command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
-    with (directory / f"replica{index}.log").open("wb") as log:
+    with config.with_suffix(".log").open("wb") as log:
         process = psutil.Popen(site.wrap_command([*command, "run", str(config)]), stderr=log, process_group=0)
     try:
         yield process
@@ -69,12 +71,12 @@ def count_accepted_connections(process_id):
     return int(values[names.index("PassiveOpens")])
 
 
-def read_usage(replicas, network):
+def read_usage(replicas, network, site_prefix):
     """Return cumulative CPU seconds by process kind and link bytes, as means over `replicas` (index to process)."""
     usage = dict.fromkeys(("api_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0)
     usage |= {"event_loop_cores": 0.0, "accepted_connections": 0.0}
     for index, replica in replicas.items():
-        traffic = network.read_traffic()[f"store{index}"]
+        traffic = network.read_traffic()[f"{site_prefix}{index}"]
         usage["ingress_bytes"] += traffic.received_bytes / len(replicas)
         usage["egress_bytes"] += traffic.sent_bytes / len(replicas)
         loop_thread = next(thread for thread in replica.threads() if thread.id == replica.pid)
@@ -89,30 +91,46 @@ def read_usage(replicas, network):
 def run_locally(options, run_generators, create_report):
     directory = options.directory
     link_rates = {f"store{index}": options.replica_mbps for index in range(options.replica_count)}
+    link_rates |= {f"storage{index}": options.storage_mbps for index in range(options.storage_count)}
     link_rates |= {f"banks{index}": None for index in range(options.process_count)}
     with ShapedNetwork(link_rates) as network, contextlib.ExitStack() as stack:
-        sites = list(network.sites.values())
-        sites, bank_sites = sites[: options.replica_count], sites[options.replica_count :]
+        sites, storage_sites, bank_sites = (
+            [site for name, site in network.sites.items() if name.rstrip("0123456789") == prefix]
+            for prefix in ("store", "storage", "banks")
+        )
         configure_paths(options, network, stack)
-        hosts = [site.address for site in sites]
-        prepare_run(directory, hosts, FIRST_PORT, options.parameter_count, options.identity_count)
-        replicas = [
-            stack.enter_context(start_replica(site, directory, index, options.replica_cores))
-            for index, site in enumerate(sites)
-        ]
-        survivors = dict(list(enumerate(replicas))[options.kill_count :])
+        hosts, sizes = [site.address for site in sites], (options.parameter_count, options.identity_count)
+        storage = Storage([site.address for site in storage_sites], options.storage_mbps, options.downlink)
+        prepare_run(directory, hosts, FIRST_PORT, *sizes, storage=storage)
+        survivors, victims = {}, []
+        for group, stem, group_sites, kill_count in (
+            ("store", "replica", sites, options.kill_count),
+            ("storage", "storage", storage_sites, options.storage_kill_count),
+        ):
+            processes = [
+                stack.enter_context(start_node(site, directory / f"{stem}{index}.toml", group, options.replica_cores))
+                for index, site in enumerate(group_sites)
+            ]
+            survivors[group] = dict(list(enumerate(processes))[kill_count:])
+            victims += zip(group_sites, processes[:kill_count], strict=False)
         samples = []
 
         def observe_run(start_time):
-            for machine in zip(sites, replicas[: options.kill_count], strict=False):
+            for machine in victims:
                 threading.Timer(start_time + options.kill_at - time.time(), remove_machine, machine).start()
             for sample_time in (start_time + options.duration / 4, start_time + options.duration):
                 time.sleep(sample_time - time.time())
-                samples.append((time.time(), read_usage(survivors, network)))
+                samples.append(
+                    (time.time(), {key: read_usage(nodes, network, key) for key, nodes in survivors.items()})
+                )
+
+        def summarize_usage(group):
+            (first_time, first), (last_time, last) = ((sample_time, usage[group]) for sample_time, usage in samples)
+            usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
+            return usage | {"api_resident_bytes": max(node.memory_info().rss for node in survivors[group].values())}
 
         run_generators(options, observe_run, [site.namespace_path for site in bank_sites])
-        (first_time, first), (last_time, last) = samples
-        usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
-        usage["api_resident_bytes"] = max(replica.memory_info().rss for replica in survivors.values())
-        report = asyncio.run(create_report(Run(directory), sorted(directory.glob("history*.jsonl"))))
-        return {"per_replica_per_second": usage, **report}
+        usage = {"per_replica_per_second": summarize_usage("store")}
+        if storage_sites:
+            usage["per_storage_node_per_second"] = summarize_usage("storage")
+        return usage | asyncio.run(create_report(Run(directory), sorted(directory.glob("history*.jsonl"))))

@@ -1,16 +1,21 @@
 """The consortium and the payloads of a load run."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count
 from volary.configuration import ClientConfig, Credentials, save_config
 from volary.fraud.model.network import FraudModel, design_model
 from volary.identity.provisioning import MemberSpec, provision_consortium
+from volary.identity.roster import derive_parameters, parse_url
 from volary.protocol.roster import Role
+from volary.storage.config import StorageConfig
 from volary.store.config import EtcdConfig, RetentionConfig, StoreConfig
 from volary.testbed.cluster.auditor import AUDITOR_ID
 from volary.testbed.synthetic import create_generator
@@ -19,12 +24,28 @@ TRAINERS_PER_BANK = 4
 OBSERVER_ID = "load/observer"
 
 
+class Storage(NamedTuple):
+    hosts: Sequence[str]
+    mbps: float
+    downlink_bytes_per_second: int | None = None
+    """Bounds the deltas. Scale it with the links."""
+
+
+NO_STORAGE = Storage((), 0)
+
+
 def get_trainer_id(index):
     return f"bank{index // TRAINERS_PER_BANK}/trainer{index % TRAINERS_PER_BANK}"
 
 
-def prepare_run(directory, hosts, first_port, parameter_count, identity_count, data_root=None, is_audited=False):
-    """Write credentials, `replica<i>.toml` and `run.json`. Retention is short, so that a run fits a small disk."""
+def prepare_run(
+    directory, hosts, first_port, parameter_count, identity_count, data_root=None, is_audited=False, storage=NO_STORAGE
+):
+    """Write credentials, `replica<i>.toml`, `storage<i>.toml` and `run.json`. Retention is short, to save disk."""
+    storage_nodes = [
+        MemberSpec(f"storage{index}/node", Role.STORAGE, f"https://{host}:{first_port + 100 + index}")
+        for index, host in enumerate(storage.hosts)
+    ]
     ports = [first_port + 3 * index for index in range(len(hosts))]
     replicas = [
         MemberSpec(f"store{index}/replica", Role.REPLICA, f"https://{host}:{port}", f"https://{host}:{port + 1}")
@@ -33,7 +54,19 @@ def prepare_run(directory, hosts, first_port, parameter_count, identity_count, d
     trainers = [MemberSpec(get_trainer_id(index), Role.TRAINER) for index in range(identity_count)]
     model = FraudModel(design_model(create_generator(seed=0, bank_count=8).schema, parameter_count))
     members = [*replicas, *trainers, MemberSpec(OBSERVER_ID, Role.OBSERVER), MemberSpec(AUDITOR_ID, Role.AGGREGATOR)]
-    consortium = provision_consortium(directory / "consortium", members, model.tensors)
+    parameters = derive_parameters(identity_count)
+    if storage.downlink_bytes_per_second:
+        parameters = replace(parameters, downlink_bytes_per_second=storage.downlink_bytes_per_second)
+    consortium = provision_consortium(directory / "consortium", [*members, *storage_nodes], model.tensors, parameters)
+    for index, node in enumerate(storage_nodes):
+        config = StorageConfig(
+            credentials=consortium.credentials[node.member_id],
+            replica_urls=tuple(replica.url for replica in replicas),
+            slice_directory=(data_root or directory) / f"storage{index}",
+            listen_port=parse_url(node.url)[1],
+            link_bytes_per_second=round(storage.mbps * 1e6 / 8),
+        )
+        save_config(directory / f"storage{index}.toml", config)
     for index, (replica, port) in enumerate(zip(replicas, ports, strict=True)):
         config = StoreConfig(
             credentials=consortium.credentials[replica.member_id],

@@ -177,7 +177,8 @@ class StoreClient:
     async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
         """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.
 
-        A retry first asks how much the replica holds, and sends only the rest.
+        A retry first asks how much the replica holds, and sends only the rest. So does the first attempt at a
+        storage node, which answers when it has room for the upload.
         """
         update_id, size = compute_update_id(header), len(payload)
         attempt_numbers, held_size = itertools.count(int(is_retry)), 0
@@ -208,7 +209,7 @@ class StoreClient:
 
         async def attempt(url: str, stall_timeout: float, is_storage: bool = False) -> Acknowledgement:
             nonlocal held_size
-            offset = size if next(attempt_numbers) and size >= MIN_RESUMABLE_SIZE else 0
+            offset = size if (next(attempt_numbers) or is_storage) and size >= MIN_RESUMABLE_SIZE else 0
             if not is_storage:
                 await self._present_witness_if_due(url, stall_timeout)
                 if self.verifier.chain_id is None:  # The signature covers it.

@@ -88,7 +88,7 @@ class MemberApi:
             self.verifier.verify_update(update_id, trainer, signature)
         except IntegrityError as error:
             raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
-        if (node_count := len(self.scatter.available_ids)) < COPY_COUNT:
+        if (node_count := self.scatter.count_working_nodes()) < COPY_COUNT:
             raise UnavailableError(f"{node_count} storage nodes are available, and an upload needs {COPY_COUNT}")
         admission = Registration(header, signature, query.payload_size, is_stored=False)
         acknowledgement = await self.submissions.submit_update(

@@ -17,7 +17,5 @@ class StorageConfig(ClientConfig, frozen=True, kw_only=True):
     step_thread_count: PositiveCount = 4
     min_free_disk_bytes: Count = 256 * 2**20
     """Below this, other nodes take over this one's slices."""
-    download_bytes_per_second: PositiveCount = 40_000_000
-    """Deltas and snapshots to all members together."""
-    upload_bytes_per_second: PositiveCount = 40_000_000
-    """Read from all trainers together, at most. Each byte causes almost three more between the nodes."""
+    link_bytes_per_second: PositiveCount = 125_000_000
+    """Each way. Downloads get at most a third of it. Uploads start at a quarter, and then follow the nodes' speed."""

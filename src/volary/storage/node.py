@@ -25,6 +25,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.roster import Signed
 from volary.retry import retry_operation
+from volary.storage.admission import UploadPacer
 from volary.storage.api import MemberApi, SliceApi
 from volary.storage.config import StorageConfig
 from volary.storage.downloads import BlobCache
@@ -45,6 +46,9 @@ from volary.store.submit.uploads import Uploads
 
 MAX_ROSTER_AGE_SECONDS = 10.0
 """A node that has not reached the replicas for this long serves no member, who may have been revoked since."""
+_DOWNLOAD_SHARE = 1 / 3
+_INITIAL_UPLOAD_SHARE = 1 / 4
+"""Of the link. Each uploaded byte causes almost three more between the nodes."""
 _ROSTER_POLL_SECONDS = 1.0
 _CLIENT_TIMEOUT_SECONDS = 5.0
 _MAINTENANCE_INTERVAL = 0.5
@@ -66,7 +70,8 @@ class StorageNode:
         self.log = SliceLog(log_directory, layout, config.min_free_disk_bytes)
         self.calls = StorageCalls(layout, self.membership, create_client_context(config.credentials), client.verifier)
         self.scatter = Scatter(self.member_id, layout, self.membership, self.calls, self.log)
-        self.submissions = StorageSubmissions(layout, client, self.scatter)
+        pacer = UploadPacer(config.link_bytes_per_second * _INITIAL_UPLOAD_SHARE)
+        self.submissions = StorageSubmissions(layout, client, self.scatter, pacer)
         self.sessions = StepSessions(layout, self.log, config.step_thread_count)
         self.uploads = Uploads()
         self.cache = BlobCache(client)
@@ -105,7 +110,7 @@ class StorageNode:
             scatter=self.scatter,
             uploads=self.uploads,
             cache=self.cache,
-            downloads=DownloadPacer(self.config.download_bytes_per_second),
+            downloads=DownloadPacer(self.config.link_bytes_per_second * _DOWNLOAD_SHARE),
             metrics=self.metrics,
             get_health=self.get_health,
         )
@@ -165,7 +170,7 @@ async def run_storage_node(config: StorageConfig, on_start: Callable[[StorageNod
         node = StorageNode(config, client, *await retry_operation(lambda: _fetch_layout_and_roster(client)))
         stack.push_async_callback(node.close)
         context = create_server_context(config.credentials)
-        connections = Connections(context, node.membership, config.upload_bytes_per_second)
+        connections = Connections(context, node.membership, config.link_bytes_per_second)
         server = serve_application(node.create_application(), connections, config.listen_host, config.listen_port)
         await stack.enter_async_context(server)
         logger.info("serving", extra={"update_count": len(node.log)})

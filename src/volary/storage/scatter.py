@@ -19,7 +19,7 @@ from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import get_full_mask, select_pieces
 from volary.store.shards.calls import StorageCalls
 
-MIN_SLOW_SECONDS = 1.0
+MIN_SLOW_SECONDS = 2.0
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as half of the nodes, and at least MIN_SLOW_SECONDS."""
 _SLOW_PENALTY_SECONDS = 5.0
@@ -38,10 +38,11 @@ class Scatter:
         self._log = log
         self._probe_times: dict[str, float] = {}
         """By node that receives no slices for now: the earliest time of its next probe."""
+        self._down_ids: set[str] = set()
+        """Those of them that have failed, and are not merely slow."""
 
-    @property
-    def available_ids(self) -> frozenset[str]:
-        return frozenset(self._membership.storage_nodes.keys() - self._probe_times.keys())
+    def count_working_nodes(self) -> int:
+        return len(self._membership.storage_nodes.keys() - self._down_ids)
 
     async def probe_nodes(self) -> None:
         """Use a node again once it accepts an empty write."""
@@ -53,6 +54,7 @@ class Scatter:
             except UnavailableError:
                 return
             del self._probe_times[node_id]
+            self._down_ids.discard(node_id)
 
         due_ids = [node_id for node_id, probe_time in self._probe_times.items() if probe_time <= time.monotonic()]
         await asyncio.gather(*map(probe_node, due_ids))
@@ -77,6 +79,7 @@ class Scatter:
                     stored_masks[node_id] |= mask
                 else:
                     failed_ids.add(node_id)
+                    self._down_ids.add(node_id)
                     self._suspend_node(node_id, 0.0)
             now = time.monotonic()
             if not done:
@@ -87,12 +90,15 @@ class Scatter:
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
-        """Suspended nodes are used if the others are too few."""
+        """Slow nodes are used if the others are too few."""
         node_ids = frozenset(self._membership.storage_nodes)
-        for available_ids in (self.available_ids - failed_ids, node_ids - failed_ids):
+        for available_ids in (
+            node_ids.difference(failed_ids, self._probe_times),
+            node_ids - failed_ids - self._down_ids,
+        ):
             if len(available_ids) >= COPY_COUNT:
                 return dict(assign_slices(get_slice_count(self._layout), node_ids, available_ids))
-        raise UnavailableError(f"{len(node_ids - failed_ids)} storage nodes accept slices, {COPY_COUNT} must")
+        raise UnavailableError(f"{len(available_ids)} storage nodes accept slices, {COPY_COUNT} must")
 
     def _suspend_node(self, node_id: str, seconds: float) -> None:
         if node_id not in self._probe_times:

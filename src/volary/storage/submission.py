@@ -6,6 +6,7 @@ copies from the holders themselves.
 
 import asyncio
 import itertools
+import time
 from collections.abc import Awaitable, Callable
 
 from volary.client.store_client import StoreClient
@@ -18,12 +19,15 @@ from volary.protocol.roster import Signed
 from volary.protocol.storage import MAX_BATCH_SIZE, Bundle, Registration, RegistrationResult
 from volary.protocol.update import compute_slice_root
 from volary.retry import retry_operation
+from volary.storage.admission import UploadPacer
 from volary.storage.scatter import Scatter
 from volary.store.shards.bundles import create_bundle
 from volary.store.submit.submission import RESPONSE_SECONDS
 
-MAX_SAVE_COUNT = 64
-"""Updates that are received and not yet acknowledged. A further upload is refused before its first byte is read."""
+MAX_SAVE_COUNT = 256
+"""Updates that are received and not yet acknowledged. It bounds the memory while the replicas are slow."""
+ADMISSION_SECONDS = 10.0
+"""A trainer asks with an empty body first. The upload that follows within this time needs no second admission."""
 SAVE_TIMEOUT_SECONDS = 20.0
 
 _REGISTRATION_CONCURRENCY = 8
@@ -31,7 +35,10 @@ _REGISTRATION_RETRY_SECONDS = 5.0
 
 
 class StorageSubmissions:
-    def __init__(self, layout: Layout, client: StoreClient, scatter: Scatter) -> None:
+    def __init__(self, layout: Layout, client: StoreClient, scatter: Scatter, pacer: UploadPacer) -> None:
+        self.pacer = pacer
+        self._admissions: dict[str, tuple[str, float]] = {}
+        """By trainer: the ID of the update that it may upload, and the monotonic time until which it may begin."""
         self._layout = layout
         self._client = client
         self._scatter = scatter
@@ -55,16 +62,30 @@ class StorageSubmissions:
         """Return the acknowledgement. The caller has verified that the trainer has signed `admission.header`."""
         trainer = admission.header.trainer
         if (task := self._find_save(update_id, trainer)) is None:
-            if len(self._saves) >= MAX_SAVE_COUNT:
-                raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
-            if acknowledgement := await self._register_update(admission):
+            if acknowledgement := await self._admit_upload(update_id, admission):
                 return acknowledgement
             payload = await receive_payload()
+            self._admissions.pop(trainer, None)
             task = self._find_save(update_id, trainer) or self._start_save(update_id, admission, payload)
         await asyncio.wait([task], timeout=RESPONSE_SECONDS)
         if not task.done():
             raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
         return task.result()
+
+    async def _admit_upload(self, update_id: str, admission: Registration) -> Signed | None:
+        """Return the acknowledgement if the store has the update already."""
+        trainer = admission.header.trainer
+        admitted_id, deadline = self._admissions.get(trainer, ("", 0.0))
+        if admitted_id == update_id and time.monotonic() < deadline:
+            return None
+        if len(self._saves) >= MAX_SAVE_COUNT:
+            raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
+        start_time = time.monotonic() + self.pacer.reserve_bytes(admission.payload_size)
+        if acknowledgement := await self._register_update(admission):
+            return acknowledgement
+        await asyncio.sleep(start_time - time.monotonic())
+        self._admissions[trainer] = update_id, start_time + ADMISSION_SECONDS
+        return None
 
     def _find_save(self, update_id: str, trainer: str) -> asyncio.Task[Signed] | None:
         saving_id, task = self._saves.get(trainer, (update_id, None))
@@ -85,7 +106,7 @@ class StorageSubmissions:
         registration = Registration(admission.header, admission.signature, admission.payload_size, is_stored=True)
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
-                await self._scatter.store_bundle(update_id, bundle)
+                await self._scatter_bundle(update_id, bundle, len(payload))
                 acknowledgement = await retry_operation(
                     lambda: self._register_update(registration), _REGISTRATION_RETRY_SECONDS
                 )
@@ -94,6 +115,14 @@ class StorageSubmissions:
         if acknowledgement is None:
             raise UnavailableError(f"a replica neither acknowledged nor refused update {update_id}")
         return acknowledgement
+
+    async def _scatter_bundle(self, update_id: str, bundle: Bundle, size: int) -> None:
+        start_time, stored_size = time.monotonic(), 0
+        try:
+            await self._scatter.store_bundle(update_id, bundle)
+            stored_size = size
+        finally:
+            self.pacer.record_scatter(time.monotonic() - start_time, stored_size)
 
     def _validate_and_split(self, admission: Registration, payload: bytes) -> Bundle:
         header = admission.header

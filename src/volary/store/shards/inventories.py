@@ -19,7 +19,7 @@ from volary.store.ledger.membership import Membership
 from volary.store.shards.calls import STALL_SECONDS, StorageCalls
 from volary.store.shards.holdings import Holdings
 
-_MIN_POLL_SECONDS = 0.04
+_MIN_POLL_SECONDS = 0.08
 """Lets changes form batches on a fast network."""
 _RETRY_SECONDS = 0.5
 

@@ -1,0 +1,60 @@
+"""Paces the uploads that this node admits, at the rate that the storage nodes can scatter.
+
+Overload then waits at the trainers, before a byte of the payload is sent. The rate follows the time that a scatter
+takes, so it needs no knowledge of the other nodes' links, and admissions that nobody uses only make it rise.
+"""
+
+import math
+import time
+from collections.abc import Callable
+
+from volary.protocol.errors import Reason, RefusalError
+
+TARGET_SCATTER_SECONDS = 0.8
+MAX_WAIT_SECONDS = 0.8
+"""A client takes a node that is silent for 2 s for dead."""
+MIN_BYTES_PER_SECOND = 100_000
+
+_BURST_SECONDS = 0.2
+_PROPORTIONAL_GAIN = 0.2
+_INTEGRAL_GAIN_PER_SECOND = 0.035
+"""Both act on the logarithm of the rate. Without the first, the rate and the queue oscillate (journal/sharding.md)."""
+_MIN_ERROR = -4.0
+_THROUGHPUT_SECONDS = 5.0
+_MIN_THROUGHPUT_SHARE = 0.7
+
+
+class UploadPacer:
+    def __init__(self, bytes_per_second: float, get_time: Callable[[], float] = time.monotonic) -> None:
+        self._base_rate = bytes_per_second
+        self._throughput = 0.0
+        self._error = 0.0
+        """By how much the last scatter was faster than TARGET_SCATTER_SECONDS, as a share of it."""
+        self._get_time = get_time
+        self._next_time = self._sample_time = get_time()
+
+    @property
+    def bytes_per_second(self) -> float:
+        return self._base_rate * math.exp(_PROPORTIONAL_GAIN * self._error)
+
+    def reserve_bytes(self, size: int) -> float:
+        """Return the seconds to wait before the upload, or raise RefusalError."""
+        now = self._get_time()
+        start_time = max(self._next_time, now - _BURST_SECONDS)
+        if start_time - now > MAX_WAIT_SECONDS:
+            raise RefusalError(Reason.RATE_LIMITED, f"the node admits {self.bytes_per_second:.0f} bytes a second")
+        self._next_time = start_time + size / self.bytes_per_second
+        return max(0.0, start_time - now)
+
+    def record_scatter(self, seconds: float, stored_size: int) -> None:
+        """The rate rises only while uploads wait for it. While a long queue drains, it stays near the throughput."""
+        now = self._get_time()
+        decay = math.exp((self._sample_time - now) / _THROUGHPUT_SECONDS)
+        self._throughput = self._throughput * decay + stored_size / _THROUGHPUT_SECONDS
+        self._error = max(_MIN_ERROR, 1 - seconds / TARGET_SCATTER_SECONDS)
+        if self._error < 0 or self._next_time > now:
+            factor = math.exp(_INTEGRAL_GAIN_PER_SECOND * self._error * min(1.0, now - self._sample_time))
+            self._base_rate = max(
+                MIN_BYTES_PER_SECOND, _MIN_THROUGHPUT_SHARE * self._throughput, self._base_rate * factor
+            )
+        self._sample_time = now

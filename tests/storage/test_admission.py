@@ -1,0 +1,53 @@
+"""The pacer against a simulated bottleneck, in simulated time."""
+
+import heapq
+
+import pytest
+
+from volary.protocol.errors import RefusalError
+from volary.storage.admission import TARGET_SCATTER_SECONDS, UploadPacer
+
+SIZE = 1_000_000
+
+
+def simulate_overload(initial_rate, capacity, unused_share=0):
+    """Offer ten times `capacity`. Return the share of it that is used, and the longest scatter, in the last 100 s."""
+    now, busy_until, events, durations, admitted_count = 0.0, 0.0, [], [], 0
+    pacer = UploadPacer(initial_rate, lambda: now)
+    for index in range(round(300 * 10 * capacity / SIZE)):
+        offer_time = index * SIZE / capacity / 10
+        while events and events[0][0] <= offer_time:
+            now, start_time = heapq.heappop(events)
+            if start_time < 0:
+                busy_until = max(busy_until, now) + SIZE / capacity
+                heapq.heappush(events, (busy_until + 0.1, now))
+            else:
+                pacer.record_scatter(now - start_time, SIZE)
+                durations += [now - start_time] * (now > 200)
+        now = offer_time
+        try:
+            delay = pacer.reserve_bytes(SIZE)
+        except RefusalError:
+            continue
+        admitted_count += 1
+        if admitted_count % 4 >= 4 * unused_share:
+            heapq.heappush(events, (now + delay, -1))
+    return len(durations) * SIZE / capacity / 100, max(durations)
+
+
+@pytest.mark.parametrize("unused_share", [0, 0.75])
+@pytest.mark.parametrize(("initial_rate", "capacity"), [(31e6, 33e6), (31e6, 8e6), (31e6, 3e6), (3e6, 33e6)])
+def test_overload_fills_the_links_with_a_bounded_queue(initial_rate, capacity, unused_share):
+    used_share, max_seconds = simulate_overload(initial_rate, capacity, unused_share)
+    assert used_share > 0.9
+    assert max_seconds < 2 * TARGET_SCATTER_SECONDS
+
+
+def test_the_rate_does_not_rise_while_it_limits_nothing():
+    now = 0.0
+    pacer = UploadPacer(30e6, lambda: now)
+    for _ in range(100):
+        assert pacer.reserve_bytes(SIZE) == 0
+        now += 1
+        pacer.record_scatter(0.1, SIZE)
+    assert pacer.bytes_per_second < 1.25 * 30e6
