@@ -131,13 +131,14 @@ def test_number_that_was_used_again_under_a_slow_clock_names_no_model(store, mon
     assert list_exportable_versions(store, 2) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore accepts the loss of every earlier head")
 def test_witness_after_the_restore_withdraws_the_numbers_that_were_used_again(store):
     witness = lose_versions(store, 2)
     store.call(store.commit_versions(2))
     store.call(restore_store(store))
     present_witness(store, witness)
     assert list_exportable_versions(store, 3) == [1]
+    store.call(store.commit_versions())
+    assert store.call(download_model(store)).size
 
 
 @pytest.mark.parametrize(

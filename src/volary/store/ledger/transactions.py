@@ -389,7 +389,7 @@ class Ledger:
         return False
 
     async def withdraw_versions(self, versions: VersionRanges) -> None:
-        """For a halted store: these numbers name no model from now on."""
+        """These numbers name no model from now on."""
         while subtract_ranges(versions, lost_versions := self.view.get_lost_versions()):
             *earlier_ranges, last_range = merge_ranges([*lost_versions, *versions])
             losses = [Loss(self.view.control.epoch, *last_range, earlier_ranges=tuple(earlier_ranges))]

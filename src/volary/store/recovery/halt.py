@@ -5,6 +5,7 @@ chain lacks after a read from the ledger's quorum. It withdraws only numbers tha
 """
 
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Iterable, Iterator
@@ -16,7 +17,7 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, Head, UpdateState, Witness
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Role, Signed
-from volary.protocol.version_ranges import collect_ranges
+from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
@@ -59,6 +60,10 @@ class WitnessChecker:
                 await self._chain.load_manifests([(head.version, head.version)])
                 if not self._is_known_head(head) and self._has_quorum(signed, Head):
                     await self._check_head(head, witness.manifest)
+                elif self._list_earlier_reuses(head, witness.manifest) and self._has_quorum(signed, Head):
+                    await self._chain.verify_entries(head.version - 1)
+                    logger.warning("a client holds proof of a reused number", extra={"version": head.version})
+                    await self._ledger.withdraw_versions(self._list_earlier_reuses(head, witness.manifest))
             if (signed := witness.acknowledgement) is not None:
                 acknowledgement, _ = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
                 if not self._is_known_update(acknowledgement) and self._has_quorum(signed, Acknowledgement):
@@ -96,6 +101,19 @@ class WitnessChecker:
             if head.epoch == self._ledger.view.control.epoch:
                 versions = find_reused_versions(head, manifest, self._iterate_manifests(head.version), time.time())
                 await self._ledger.withdraw_versions(collect_ranges(versions))
+
+    def _list_earlier_reuses(self, head: Head, manifest: bytes) -> VersionRanges:
+        """Return the numbers that `head`, of an earlier epoch, shows to name two models. The admin has accepted the
+        loss, so they are withdrawn without a halt. That needs a hash as proof: most lost heads follow the last version.
+        """
+        view = self._ledger.view
+        if head.epoch >= view.control.epoch or self._chain.get_hash(head.version - 1) is None:
+            return ()
+        pages = (self._chain.get_manifests(version, version) for version in range(head.version - 1, 0, -1))
+        earlier = itertools.chain.from_iterable(itertools.takewhile(bool, pages))
+        manifests = itertools.chain(self._chain.get_manifests(head.version, head.version), earlier)
+        reused = collect_ranges(find_reused_versions(head, manifest, manifests, time.time()))
+        return subtract_ranges(reused, view.get_lost_versions())
 
     def _iterate_manifests(self, max_version: int) -> Iterator[bytes]:
         """Yield those after the epoch's first version, newest first."""
