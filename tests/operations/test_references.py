@@ -13,10 +13,11 @@ from volary.configuration import ClientConfig, Section, load_config
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.node import TrainConfig
 from volary.protocol.roster import Parameters
+from volary.storage.config import StorageConfig
 from volary.store.config import StoreConfig
 
 ROOT = Path(__file__).parents[2]
-CONFIG_TYPES = [ClientConfig, TrainConfig, StoreConfig, FeatureSchema]
+CONFIG_TYPES = [ClientConfig, TrainConfig, StoreConfig, StorageConfig, FeatureSchema]
 
 
 def list_commands(command, name="volary"):

@@ -81,6 +81,8 @@ def create_successor_model(
     for member_id in roster.select_members(Role.REPLICA):
         file_name = paths[member_id].name
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
+    for member_id in roster.select_members(Role.STORAGE):
+        typer.echo(f"{member_id} (storage): volary storage run {paths[member_id].name}")
 
 
 async def _fetch_predecessor(

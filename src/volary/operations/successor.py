@@ -113,14 +113,14 @@ def transfer_tensors(exported: InitialModel, model: InitialModel) -> list[str]:
 
 
 def _create_first_roster(current: Roster, port_offset: int) -> Roster:
-    replicas = current.select_members(Role.REPLICA)
+    servers = current.select_members(Role.REPLICA) | current.select_members(Role.STORAGE)
 
     def shift_port(url: str | None) -> str | None:
         return None if url is None else f"{url.rpartition(':')[0]}:{parse_url(url)[1] + port_offset}"
 
     moved = {
         member_id: replace(member, url=shift_port(member.url), peer_url=shift_port(member.peer_url))
-        for member_id, member in replicas.items()
+        for member_id, member in servers.items()
     }
     members = current.members | moved
     roster = replace(current, number=0, parent=None, members=members, requires_certificates=True, epoch=UNSET)
