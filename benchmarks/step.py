@@ -1,6 +1,7 @@
 """Time `run_step` on one core, and print one JSON line per model size, workload and buffer size.
 
 The buffer holds copies of `--distinct-count` updates. Each step continues from the previous one's rule state.
+With `--held-slice-count`, it also times a worker that holds that many slices and a replica that only combines.
 Run from the repository root with OPENBLAS_NUM_THREADS=1: python -m benchmarks.step
 """
 
@@ -13,10 +14,12 @@ from itertools import cycle, islice
 import numpy as np
 
 from benchmarks.kernels import generate_updates, measure_calls
+from tests.support.slices import ReplayExchange, retain_pieces, run_participants
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.registry import RULE_NAMES
 from volary.aggregation.step import run_step
 from volary.codec.layout import Layout
+from volary.codec.slicing import get_slice_count
 from volary.codec.sparse import encode_update
 
 WORKLOADS = ("trained", "uniform", "dense")
@@ -31,12 +34,44 @@ def measure_step(layout, distinct_payloads, update_count, options):
     inputs = chain.create_input(payloads)
     del chain
     result, durations = measure_calls(lambda: run_step(inputs, options.thread_count), options.repeat_count)
+    peak_megabytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000
     return {
         "update_count": update_count,
         "step_ms": durations,
         "payload_megabytes": sum(map(len, payloads.values())) // 10**6,
         "record_bytes": len(result.record),
-        "process_peak_megabytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000,
+        "process_peak_megabytes": peak_megabytes,
+        **(measure_participants(inputs, result, options) if options.held_slice_count else {}),
+    }
+
+
+class CombiningExchange:
+    """A replica without slices, whose workers' partial results are already there."""
+
+    held_slices = ()
+
+    def __init__(self, log):
+        self._partials = iter(log.partials.values())
+
+    def combine_partials(self, _, combine):
+        return combine(list(next(self._partials).values()))
+
+
+def measure_participants(inputs, expected, options):
+    slice_count = get_slice_count(inputs.layout)
+    _, log = run_participants([(inputs, range(slice_count), options.thread_count)])
+    held_slices = range(0, slice_count, max(1, slice_count // options.held_slice_count))
+    held_inputs = retain_pieces(inputs, held_slices)
+
+    def run_participant(exchange):
+        if run_step(held_inputs, options.thread_count, exchange=exchange) != expected:
+            raise RuntimeError(f"the participant with slices {exchange.held_slices} has another result")
+
+    return {
+        "worker_ms": measure_calls(lambda: run_participant(ReplayExchange(log, held_slices)), options.repeat_count)[1],
+        "replica_ms": measure_calls(lambda: run_participant(CombiningExchange(log)), options.repeat_count)[1],
+        "partial_kilobytes": [sum(map(len, partials.values())) // 1000 for partials in log.partials.values()],
+        "combined_kilobytes": [len(combined) // 1000 for combined in log.combined],
     }
 
 
@@ -59,6 +94,7 @@ def main():
     parser.add_argument("--distinct-count", type=int, default=32)
     parser.add_argument("--rule", choices=RULE_NAMES, default="default")
     parser.add_argument("--thread-count", type=int, default=1)
+    parser.add_argument("--held-slice-count", type=int, default=0)
     parser.add_argument("--repeat-count", type=int, default=5)
     options = parser.parse_args()
     for parameter_count in options.parameter_counts:
