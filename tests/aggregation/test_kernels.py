@@ -165,3 +165,10 @@ def test_invalid_scale_is_refused(scale):
 @pytest.mark.parametrize("thread_count", [1, 2, 7])
 def test_golden_results_for_any_thread_count(thread_count):
     assert compute_hash(compute_results(create_payloads(), thread_count))[:16] == "3754e40c017412a9"
+
+
+def test_sum_equals_the_merge_with_a_floor_of_all_updates():
+    batch = UpdateBatch(LAYOUT, create_payloads())
+    expected = batch.merge(np.ones(UPDATE_COUNT), 0.7, 30.0, contributor_floor=UPDATE_COUNT)
+    assert expected.any()
+    np.testing.assert_array_equal(batch.sum_updates(0.7, 30.0, UPDATE_COUNT), expected)

@@ -143,6 +143,19 @@ def test_kernel_equals_the_dense_definition(seed, group_count):
     bounded = sum(group.max(axis=0, initial=0) + group.min(axis=0, initial=0) for group in groups)
     expected = np.where(is_rare, bounded, merged)
     batch = UpdateBatch(LAYOUT, payloads, thread_count=1 + seed % 3)
-    batch.replace_rare_entries(scales, limits, max_contributor_count, merged, group_count)
+    batch.clip_rare_entries(scales, limits, max_contributor_count, merged, group_count)
     assert 0 < is_rare.mean() < 1
+    assert np.array_equal(merged, expected)
+
+
+@pytest.mark.parametrize("max_deviation", [0.0, 0.5, 3.0, 8.0, 100.0])
+def test_entries_within_the_deviation_are_unchanged(max_deviation):
+    """The kernel skips blocks whose entries cannot exceed it."""
+    rng = np.random.default_rng(0)
+    batch = UpdateBatch(LAYOUT, [encode_update(LAYOUT, rng.normal(size=LAYOUT.size)) for _ in range(5)])
+    merged, extremes = rng.uniform(-5, 5, LAYOUT.size).astype(np.float32), np.zeros(LAYOUT.size, np.float32)
+    batch.clip_rare_entries(1.0, 100.0, 5, extremes)
+    expected = np.clip(merged, extremes - np.float32(max_deviation), extremes + np.float32(max_deviation))
+    assert np.array_equal(merged, expected) == (max_deviation == 100)
+    batch.clip_rare_entries(1.0, 100.0, 5, merged, max_deviations=max_deviation)
     assert np.array_equal(merged, expected)

@@ -130,7 +130,40 @@ class UpdateBatch:
         weights = np.minimum(self._broadcast_table(np.reshape(weights, (-1, 1))), 1)
         coefficients = weights * self._broadcast_table(scales)
         count_factors = coefficients / np.maximum(self._broadcast_table(full_magnitudes), MAX_FACTOR**-2)
-        fields = (coefficients, self._broadcast_table(limits), weights, count_factors)
+        return self._merge_slices(
+            (coefficients, self._broadcast_table(limits), weights, count_factors), contributor_floor
+        )
+
+    def sum_updates(self, scales: ArrayLike, limits: ArrayLike, divisor: float) -> FloatArray:
+        """Return the sum of the updates over `divisor`, per held coordinate. This is faster than `merge`."""
+        return self._merge_slices((self._broadcast_table(scales), self._broadcast_table(limits)), divisor)
+
+    def clip_rare_entries(
+        self,
+        scales: ArrayLike,
+        limits: ArrayLike,
+        max_contributor_count: int,
+        merged: FloatArray,
+        group_count: int = 1,
+        max_deviations: ArrayLike = 0.0,
+    ) -> None:
+        """Clip each coordinate that at most `max_contributor_count` updates change to near max(u, 0) + min(u, 0).
+
+        That value is computed within each group, and summed. An update's group is its index modulo `group_count`.
+        `max_deviations` broadcasts to [T]. An update with a scale of 0 does not count. A block of `merged` that no
+        other update changes is kept.
+        """
+        scale_table, limit_table = self._broadcast_table(scales), self._broadcast_table(limits)
+        deviations = _broadcast_factors(max_deviations, (len(self.layout.names),))
+
+        def clip_slice(batch: SliceBatch, values: FloatArray) -> None:
+            tensors = batch.model_slice.tensors
+            tables = scale_table[:, tensors], limit_table[:, tensors]
+            batch.clip_rare_entries(*tables, max_contributor_count, group_count, deviations[tensors], values)
+
+        self.shard.map_in_threads(clip_slice, self.slice_batches, self.shard.split_values(merged))
+
+    def _merge_slices(self, fields: Sequence[Table], contributor_floor: ArrayLike) -> FloatArray:
         floors = _broadcast_factors(contributor_floor, (len(self.layout.names),))
         merged = np.zeros(self.shard.size, np.float32)
 
@@ -140,22 +173,6 @@ class UpdateBatch:
 
         self.shard.map_in_threads(merge_slice, self.slice_batches, self.shard.split_values(merged))
         return merged
-
-    def replace_rare_entries(
-        self, scales: ArrayLike, limits: ArrayLike, max_contributor_count: int, merged: FloatArray, group_count: int = 1
-    ) -> None:
-        """Set each coordinate that at most `max_contributor_count` updates change to max(u, 0) + min(u, 0) over them.
-
-        That value is computed within each group, and summed. An update's group is its index modulo `group_count`.
-        An update with a scale of 0 does not count. A block of `merged` that no other update changes is kept.
-        """
-        scale_table, limit_table = self._broadcast_table(scales), self._broadcast_table(limits)
-
-        def replace_in_slice(batch: SliceBatch, values: FloatArray) -> None:
-            tables = scale_table[:, batch.model_slice.tensors], limit_table[:, batch.model_slice.tensors]
-            batch.replace_rare_entries(*tables, max_contributor_count, group_count, values)
-
-        self.shard.map_in_threads(replace_in_slice, self.slice_batches, self.shard.split_values(merged))
 
     def _broadcast_table(self, values: ArrayLike) -> Table:
         return _broadcast_factors(values, (self.update_count, len(self.layout.names)))

@@ -15,6 +15,7 @@ from volary.codec.slicing import Slice
 from volary.protocol.encoding import Buffer
 
 MAX_FACTOR = 2.0**128
+_MAX_BOUND = 2.0**126
 _SKETCH_SUM_EXPONENT = 29
 _TASKS_PER_THREAD = 4
 _STATISTIC_COUNT = 4
@@ -89,11 +90,19 @@ class SliceBatch:
         transforms = self._stack_transforms(*fields)
         self._run_kernel(_native.merge_updates, len(self.model_slice.blocks), transforms, floors, merged)
 
-    def replace_rare_entries(
-        self, scales: Table, limits: Table, max_contributor_count: int, group_count: int, merged: FloatArray
+    def clip_rare_entries(
+        self,
+        scales: Table,
+        limits: Table,
+        max_contributor_count: int,
+        group_count: int,
+        max_deviations: Table,
+        merged: FloatArray,
     ) -> None:
-        arguments = (self._stack_transforms(scales, limits), max_contributor_count, group_count, merged)
-        self._run_kernel(_native.replace_rare_entries, len(self.model_slice.blocks), *arguments)
+        max_extremes = group_count * np.max(scales * np.minimum(limits, self.statistics[..., 2]), axis=0, initial=0)
+        bounds = np.minimum(np.column_stack([max_deviations, max_extremes]), _MAX_BOUND).astype(np.float32)
+        arguments = (self._stack_transforms(scales, limits), max_contributor_count, group_count, bounds, merged)
+        self._run_kernel(_native.clip_rare_entries, len(self.model_slice.blocks), *arguments)
 
     def decode_blocks(self, blocks: NDArray[np.intp]) -> list[tuple[NDArray[np.uint32], FloatArray]]:
         """Return each update's entries in `blocks`, which index the slice's blocks, as indices into its values."""

@@ -71,9 +71,9 @@ def sketch_updates(batch: _Batch, transforms: _Table, hashes: _Indices, rows: _R
 def merge_updates(batch: _Batch, transforms: _Table, floors: _Table, merged: _Floats, /) -> None:
     """Merge blocks start to stop of all updates."""
 
-def replace_rare_entries(
-    batch: _Batch, transforms: _Table, max_contributor_count: int, group_count: int, merged: _Floats, /
+def clip_rare_entries(
+    batch: _Batch, transforms: _Table, max_contributor_count: int, group_count: int, bounds: _Floats, merged: _Floats, /
 ) -> None:
-    """Overwrite the rare entries in blocks start to stop of `merged`."""
+    """Clip the rare entries in blocks start to stop of `merged`."""
 
 def multiply_rows(left: _Rows, right: _Rows, width: int, products: NDArray[np.int32], /) -> None: ...

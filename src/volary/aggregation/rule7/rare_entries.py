@@ -39,7 +39,7 @@ def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: 
 
     def bound_tensors(is_selected: list[bool], divisor: float, group_count: int) -> None:
         coefficients = np.where(is_selected, bounds.scales * (votes / masses / divisor)[:, None], 0)
-        batch.replace_rare_entries(coefficients, limits, max_contributor_count, change, group_count)
+        batch.clip_rare_entries(coefficients, limits, max_contributor_count, change, group_count)
 
     shapes = [shape for _, shape in batch.layout.tensor_shapes]
     bound_tensors([_is_embedding_table(shape) for shape in shapes], min(total_mass, GROUP_SIZE), 1)

@@ -6,11 +6,14 @@
 /* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two rows with norms below 2^15 fits
  * in 32 bits. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
 #define MAX_SKETCH_NORM (INT16_MAX - 129)
-enum { CACHE_LINE_SIZE = 64, MAX_PREFETCH_SIZE = 2048, CHUNK_SIZE = 256 /* terms that stay in the L1 cache */ };
+enum { MAX_PREFETCH_SIZE = 2048, CHUNK_SIZE = 256 /* terms that stay in the L1 cache */ };
 
 INLINE uint64_t pack_pair(int32_t low, int32_t high) { return (uint64_t)(int64_t)low + ((uint64_t)high << 32); }
 INLINE int32_t get_low(uint64_t pair) { return (int32_t)pair; }
 INLINE int32_t get_high(uint64_t pair) { return (int32_t)((pair + SIGN_BIT) >> 32); }
+
+/* A loop to this bound has no scalar remainder. Its last iterations read stale entries, whose results are unused. */
+INLINE size_t round_up_to_vectors(size_t count) { return (count + 15) & ~(size_t)15; }
 
 /* Return the smallest power of two above `value`. */
 INLINE double round_up_to_power(double value) {
@@ -63,28 +66,48 @@ INLINE void measure_block(const Block *block, uint32_t ceiling, const float *val
     statistics->max_magnitude = MAX(statistics->max_magnitude, (double)to_float(ceiling));
 }
 
-INLINE bool index_update(Batch batch, size_t update, uint32_t *positions, uint16_t *entry_counts) {
-    Payload payload = batch.payloads[update];
-    if (payload.size < HEADER_SIZE + TRAILER_SIZE || payload.size > UINT32_MAX) return false;
-    Reader reader = open_payload(payload.data, payload.size);
-    uint64_t entry_count = 0;
-    size_t index = 0;
-    for (Block block; reader.position < reader.end; entry_count += block.count) {
-        uint32_t position = (uint32_t)(reader.position - payload.data);
-        if (read_block(&reader, batch.layout, &block)) return false;
-        while (index < batch.block_count && batch.blocks[index].index < block.index) index++;
-        if (index == batch.block_count || batch.blocks[index].index != block.index) return false;
-        positions[index] = position;
-        entry_counts[index] = (uint16_t)block.count;
+typedef struct {
+    Reader reader;
+    uint64_t entry_count;
+    size_t update, block_index;
+} Cursor;
+
+/* Record the cursor's next block. Return false after the last block or an invalid one, with `is_valid` set. */
+INLINE bool index_block(Batch batch, Cursor *cursor, uint16_t *entry_counts, uint8_t *is_valid) {
+    const uint8_t *start = cursor->reader.position;
+    if (start == cursor->reader.end) {
+        is_valid[cursor->update] = cursor->entry_count == load_word(start);
+        return false;
     }
-    return entry_count == load_word(reader.end);
+    Block block;
+    if (read_block(&cursor->reader, batch.layout, &block)) return false;
+    __builtin_prefetch(block.end);
+    __builtin_prefetch(block.end + BLOCK_HEADER_SIZE);
+    size_t index = cursor->block_index;
+    while (index < batch.block_count && batch.blocks[index].index < block.index) index++;
+    if (index == batch.block_count || batch.blocks[index].index != block.index) return false;
+    size_t cell = cursor->update * batch.block_count + index;
+    batch.positions[cell] = (uint32_t)(start - batch.payloads[cursor->update].data);
+    entry_counts[cell] = (uint16_t)block.count;
+    cursor->block_index = index + 1;
+    cursor->entry_count += block.count;
+    return true;
 }
 
-/* The results of an invalid update are incomplete, here and in scan_updates. */
+/* Each header gives the address of the next, so several payloads are read in turn to overlap their cache misses.
+ * The results of an invalid update are incomplete, here and in scan_updates. */
 void index_updates(Batch batch, uint16_t *entry_counts, uint8_t *is_valid) {
-    for (size_t update = batch.start; update < batch.stop; update++) {
-        size_t row = update * batch.block_count;
-        is_valid[update] = index_update(batch, update, batch.positions + row, entry_counts + row);
+    enum { CURSOR_COUNT = 16 };
+    Cursor cursors[CURSOR_COUNT];
+    for (size_t update = batch.start, count = 0; update < batch.stop || count;) {
+        for (; update < batch.stop && count < CURSOR_COUNT; update++) {
+            Payload payload = batch.payloads[update];
+            is_valid[update] = false;
+            if (payload.size >= HEADER_SIZE + TRAILER_SIZE && payload.size <= UINT32_MAX)
+                cursors[count++] = (Cursor){open_payload(payload.data, payload.size), 0, update, 0};
+        }
+        for (size_t i = count; i--;)
+            if (!index_block(batch, cursors + i, entry_counts, is_valid)) cursors[i] = cursors[--count];
     }
 }
 
@@ -149,7 +172,7 @@ INLINE void sketch_block(const Entries *entries, size_t count, uint32_t first_in
     uint32_t mask = hash.width - 1, columns[CHUNK_SIZE], terms[CHUNK_SIZE];
     for (size_t start = 0; start < count; start += CHUNK_SIZE) {
         size_t size = MIN(count - start, CHUNK_SIZE);
-        for (size_t i = 0; i < size; i++) {
+        for (size_t i = 0; i < round_up_to_vectors(size); i++) {
             uint32_t index = first_index + entries->offsets[start + i];
             float value = entries->values[start + i];
             uint32_t sign = (mix_bits(index ^ hash.sign_key) ^ to_bits(value)) & SIGN_BIT;
@@ -231,8 +254,24 @@ INLINE void prefetch_streams(const Block *block) {
     __builtin_prefetch(block->end - 1);
 }
 
+/* Like add_contribution, without the count. */
+INLINE void add_values(Workspace *workspace, const Contribution *contribution, double unit) {
+    float factor = (float)(contribution->transform->scale / unit);
+    size_t count = contribution->block.count;
+    uint32_t ceiling = contribution->ceiling;
+    for (size_t start = 0; start < count; start += CHUNK_SIZE) {
+        size_t size = MIN(count - start, CHUNK_SIZE);
+        uint32_t terms[CHUNK_SIZE];
+        for (size_t i = 0; i < round_up_to_vectors(size); i++) {
+            float value = workspace->entries.values[start + i];
+            terms[i] = (uint32_t)(int32_t)(copysignf(clip_magnitude(value, ceiling), value) * factor);
+        }
+#pragma GCC unroll 8
+        for (size_t i = 0; i < size; i++) workspace->plain_sums[workspace->entries.offsets[start + i]] += terms[i];
+    }
+}
+
 INLINE void add_contribution(Workspace *workspace, const Contribution *contribution, double unit, double count_unit) {
-    if (!decode_block(&contribution->block, &workspace->entries)) return;
     const Transform *transform = contribution->transform;
     float factor = (float)(transform->scale / unit), count_weight = (float)(transform->count_weight / count_unit);
     float count_slope = (float)MIN(transform->count_slope / count_unit, 0x1p95);
@@ -272,10 +311,18 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
     for (size_t index = batch.start; index < batch.stop; index++) {
         size_t count = find_contributions(batch, index, transforms, contributions, &unit);
         if (!count) continue;
+        bool is_counting = false;
+        for (size_t i = 0; i < count; i++) is_counting |= contributions[i].transform->count_weight > 0;
         for (size_t i = 0; i < count; i++) {
             if (i + 2 < count) prefetch_streams(&contributions[i + 2].block);
-            add_contribution(workspace, contributions + i, unit, count_unit);
+            if (!decode_block(&contributions[i].block, &workspace->entries)) continue;
+            if (is_counting)
+                add_contribution(workspace, contributions + i, unit, count_unit);
+            else
+                add_values(workspace, contributions + i, unit);
         }
+        if (!is_counting) /* Backwards, since the two arrays overlap. */
+            for (size_t i = contributions->block.length; i--;) workspace->merge_sums[i] = workspace->plain_sums[i];
         write_quotients(workspace->merge_sums, contributions->block.length, unit, count_unit,
                         floors[batch.blocks[index].tensor], merged + batch.blocks[index].value_offset);
     }
@@ -308,25 +355,43 @@ INLINE void complete_group(Extremes *extremes, size_t length) {
     }
 }
 
-/* An update's group is its index modulo `group_count`. Blocks to which no update contributes stay unchanged. */
-DISPATCHED void replace_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
-                                     uint32_t max_contributor_count, uint32_t group_count, float *merged) {
+/* Sum the extremes of each group, which is an update's index modulo `group_count`. Return whether any has entries. */
+INLINE bool find_extremes(Batch batch, size_t block_index, const Transform *transforms, uint32_t group_count,
+                          Workspace *workspace) {
+    size_t length = get_block_length(batch, block_index);
+    bool has_entries = false;
+    for (size_t group = 0; group < group_count; group++) {
+        for (size_t update = group; update < batch.update_count; update += group_count) {
+            prefetch_block(batch, update + 2 * (size_t)group_count, block_index, MAX_PREFETCH_SIZE);
+            const Transform *transform = get_transform(batch, transforms, update, block_index);
+            has_entries |= add_extremes(batch, update, block_index, transform, workspace);
+        }
+        if (has_entries) complete_group(workspace->extremes, length);
+    }
+    return has_entries;
+}
+
+INLINE float find_peak(const float *values, size_t count) {
+    uint32_t peak = 0;
+    for (size_t i = 0; i < count; i++) peak = MAX(peak, get_magnitude(values[i]));
+    return to_float(peak);
+}
+
+/* Blocks to which no update contributes stay unchanged. `bounds` is indexed by tensor. */
+DISPATCHED void clip_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
+                                  uint32_t max_contributor_count, uint32_t group_count, const RareEntryBound *bounds,
+                                  float *merged) {
     memset(workspace->extremes, 0, sizeof workspace->extremes);
     for (size_t index = batch.start; index < batch.stop; index++) {
-        size_t start = batch.blocks[index].value_offset, length = get_block_length(batch, index);
-        bool has_entries = false;
-        for (size_t group = 0; group < group_count; group++) {
-            if (has_entries) complete_group(workspace->extremes, length);
-            for (size_t update = group; update < batch.update_count; update += group_count) {
-                prefetch_block(batch, update + 2 * (size_t)group_count, index, MAX_PREFETCH_SIZE);
-                const Transform *transform = get_transform(batch, transforms, update, index);
-                has_entries |= add_extremes(batch, update, index, transform, workspace);
-            }
-        }
-        if (!has_entries) continue;
-        complete_group(workspace->extremes, length);
+        RareEntryBound bound = bounds[batch.blocks[index].tensor];
+        float *values = merged + batch.blocks[index].value_offset;
+        size_t length = get_block_length(batch, index);
+        if (find_peak(values, length) + bound.max_extreme < bound.max_deviation) continue;
+        if (!find_extremes(batch, index, transforms, group_count, workspace)) continue;
         for (size_t i = 0; i < length; i++) {
-            if (workspace->extremes[i].count <= max_contributor_count) merged[start + i] = workspace->extremes[i].sum;
+            Extremes extremes = workspace->extremes[i];
+            float clipped = MIN(MAX(values[i], extremes.sum - bound.max_deviation), extremes.sum + bound.max_deviation);
+            values[i] = extremes.count <= max_contributor_count ? clipped : values[i];
         }
         memset(workspace->extremes, 0, length * sizeof *workspace->extremes);
     }

@@ -50,9 +50,15 @@ typedef struct {
 } Extremes;
 
 typedef struct {
+    float max_deviation; /* of a rare entry from the sum of its extremes */
+    float max_extreme;   /* at least the magnitude of any such sum, so that a block of small entries is not decoded */
+} RareEntryBound;
+
+typedef struct {
     Entries entries;
     union {
         uint64_t merge_sums[BLOCK_SIZE]; /* two packed 32-bit sums, so that one addition updates both */
+        uint32_t plain_sums[BLOCK_SIZE];
         Extremes extremes[BLOCK_SIZE];
         uint32_t sketch_sums[MAX_SKETCH_COUNT * MAX_SKETCH_WIDTH];
     };
@@ -76,8 +82,8 @@ void measure_updates(Batch batch, Workspace *workspace, const Transform *transfo
 void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
 Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
                      float *merged);
-void replace_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
-                          uint32_t max_contributor_count, uint32_t group_count, float *merged);
+void clip_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms, uint32_t max_contributor_count,
+                       uint32_t group_count, const RareEntryBound *bounds, float *merged);
 void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
                    int32_t *products);
 

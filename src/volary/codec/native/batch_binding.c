@@ -151,17 +151,19 @@ PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *call_replace_rare_entries(PyObject *module, PyObject *arguments) {
+PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
     BUFFER(merged);
+    BUFFER(bounds);
     unsigned int max_count, group_count;
-    if (!PyArg_ParseTuple(arguments, "O&y*IIw*", convert_batch, &bound, &transforms, &max_count, &group_count, &merged))
+    if (!PyArg_ParseTuple(arguments, "O&y*IIy*w*", convert_batch, &bound, &transforms, &max_count, &group_count,
+                          &bounds, &merged))
         return NULL;
-    REQUIRE(group_count > 0);
+    REQUIRE(group_count > 0 && LENGTH(bounds, RareEntryBound) == bound.batch.tensor_count);
     REQUIRE(holds_blocks(bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
-    RUN_WITH_SCRATCH(Workspace,
-                     replace_rare_entries(bound.batch, scratch, transforms.buf, max_count, group_count, merged.buf));
+    RUN_WITH_SCRATCH(Workspace, clip_rare_entries(bound.batch, scratch, transforms.buf, max_count, group_count,
+                                                  bounds.buf, merged.buf));
     Py_RETURN_NONE;
 }
 

@@ -14,7 +14,7 @@
 /* Run `statement` without the GIL, with uninitialized memory for one `type` in `scratch`. */
 #define RUN_WITH_SCRATCH(type, statement)                                                                              \
     do {                                                                                                               \
-        type *scratch = malloc(sizeof(type));                                                                          \
+        type *scratch = aligned_alloc(_Alignof(type), sizeof(type));                                                                          \
         if (!scratch) return PyErr_NoMemory();                                                                         \
         Py_BEGIN_ALLOW_THREADS                                                                                         \
         statement;                                                                                                     \
@@ -49,7 +49,7 @@ PyObject *call_scan_updates(PyObject *module, PyObject *arguments);
 PyObject *call_measure_updates(PyObject *module, PyObject *arguments);
 PyObject *call_sketch_updates(PyObject *module, PyObject *arguments);
 PyObject *call_merge_updates(PyObject *module, PyObject *arguments);
-PyObject *call_replace_rare_entries(PyObject *module, PyObject *arguments);
+PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments);
 PyObject *call_multiply_rows(PyObject *module, PyObject *arguments);
 
 #endif

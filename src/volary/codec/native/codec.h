@@ -38,6 +38,7 @@
 
 enum {
     BLOCK_SIZE = 32768,
+    CACHE_LINE_SIZE = 64,
     HEADER_SIZE = 9,
     TRAILER_SIZE = 8, /* also makes an 8-byte load at any byte of a block safe */
     BLOCK_HEADER_SIZE = 13,
@@ -76,7 +77,7 @@ typedef struct {
 } Block;
 
 typedef struct {
-    uint32_t offsets[BLOCK_SIZE + VECTOR_SLACK]; /* within the block, strictly increasing */
+    _Alignas(CACHE_LINE_SIZE) uint32_t offsets[BLOCK_SIZE + VECTOR_SLACK]; /* within the block, strictly increasing */
     float values[BLOCK_SIZE + VECTOR_SLACK];
 } Entries;
 

@@ -146,7 +146,9 @@ static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
     REQUIRE(precision.range_width >= 2 && precision.range_width <= MAX_RANGE_WIDTH);
     BlockLayout layout = get_block_layout(offsets);
     size_t count = LENGTH(values, float), size = 0;
-    Entries *entries = malloc(sizeof(Entries) + get_max_body_size(count, layout.count));
+    Entries *entries = aligned_alloc(CACHE_LINE_SIZE,
+                                     sizeof(Entries) + (get_max_body_size(count, layout.count) / CACHE_LINE_SIZE + 1) *
+                                                           CACHE_LINE_SIZE);
     if (!entries) return PyErr_NoMemory();
     uint8_t *output = (uint8_t *)(entries + 1);
     Status status;
@@ -176,7 +178,7 @@ static PyMethodDef methods[] = {
     {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
     {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},
     {"merge_updates", call_merge_updates, METH_VARARGS, NULL},
-    {"replace_rare_entries", call_replace_rare_entries, METH_VARARGS, NULL},
+    {"clip_rare_entries", call_clip_rare_entries, METH_VARARGS, NULL},
     {"multiply_rows", call_multiply_rows, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -37,14 +37,7 @@ def bound_rare_entries(
     limits = np.minimum(bounds.limits, _MAX_MAGNITUDE)
     coefficients = is_table * bounds.scales * (votes / masses / divisor)[:, None]
     max_contributor_count = min(2 * byzantine_count, (int(np.count_nonzero(votes)) + inputs.missing_count) // 2)
-    extremes = mean.copy()
-    batch.replace_rare_entries(coefficients, limits, max_contributor_count, extremes)
-
     group_count = max(1.0, batch.update_count / GROUP_SIZE)
     peaks = np.min(limits * bounds.scales / masses[:, None], axis=0, where=bounds.scales > 0, initial=_MAX_MAGNITUDE)
-    for (index, table), (_, extreme) in zip(*map(batch.shard.list_parts, (mean, extremes)), strict=True):
-        if is_table[index]:
-            bound = np.float32(REMAINDER_PEAK_SHARE * group_count * peaks[index] / divisor)
-            table -= extreme
-            np.clip(table, -bound, bound, out=table)
-            table += extreme
+    max_deviations = REMAINDER_PEAK_SHARE * group_count * peaks / divisor
+    batch.clip_rare_entries(coefficients, limits, max_contributor_count, mean, max_deviations=max_deviations)
