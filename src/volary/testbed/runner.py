@@ -139,8 +139,9 @@ def _describe_run(scenario: Scenario, workload: Workload) -> str:
     topology, parameters = workload.topology, workload.topology.parameters
     attack = scenario.attack.name
     attackers = "no attacker" if attack == "none" else f"{len(topology.attackers)} of them attack with {attack}"
+    storage_nodes = f" Storage nodes: {count}." if (count := scenario.store.storage_node_count) else ""
     return (
-        f"Replicas: {scenario.store.replica_count}. Aggregators: {scenario.store.aggregator_count}.\n"
+        f"Replicas: {scenario.store.replica_count}.{storage_nodes} Aggregators: {scenario.store.aggregator_count}.\n"
         f"Trainers: {len(topology.trainer_ids)} in {len(topology.trainers_by_bank)} banks, {attackers}.\n"
         f"Model: {scenario.model.name}, {workload.parameter_count:,} parameters. K = {parameters.buffer_size}, "
         f"f = {parameters.max_byzantine_count}, S = {parameters.max_staleness}."
@@ -225,6 +226,7 @@ class _Run:
     async def _run_cluster(self, cluster: Cluster) -> ChainMonitor:
         await cluster.initialize_replicas()
         cluster.start_nodes(Role.REPLICA)
+        cluster.start_nodes(Role.STORAGE)
         cluster.start_nodes(Role.AGGREGATOR)
         async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
             monitor = ChainMonitor(client, cluster.history, self._workload)
@@ -241,7 +243,7 @@ class _Run:
                     directories = [node.data_directory for node in cluster.select_nodes(Role.TRAINER)]
                     await auditor.finish_audit(monitor.version, directories, _STORE_TIMEOUT_SECONDS)
             await monitor.complete_chain(_STORE_TIMEOUT_SECONDS)
-        await asyncio.gather(cluster.kill_nodes(Role.AGGREGATOR), cluster.kill_nodes(Role.REPLICA))
+        await cluster.kill_nodes(Role.AGGREGATOR, Role.STORAGE, Role.REPLICA)
         await monitor.evaluate_newest_version()
         return monitor
 

@@ -13,6 +13,7 @@ from volary.configuration import ClientConfig, Section, save_config
 from volary.identity.provisioning import DEFAULT_ADMIN_ID, Consortium, MemberSpec, provision_consortium
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
+from volary.storage.config import StorageConfig
 from volary.store.config import EtcdConfig, StoreConfig
 from volary.testbed.checking.history import FaultEvent, HistoryWriter
 from volary.testbed.cluster.auditor import AUDITOR_ID
@@ -40,13 +41,21 @@ def list_replica_ids(scenario: Scenario) -> list[str]:
     return [f"volary-store-{index + 1}/replica" for index in range(scenario.store.replica_count)]
 
 
+def list_storage_node_ids(scenario: Scenario) -> list[str]:
+    return [f"volary-storage-{index + 1}/storage" for index in range(scenario.store.storage_node_count)]
+
+
+def list_server_ids(scenario: Scenario) -> list[str]:
+    return [*list_replica_ids(scenario), *list_storage_node_ids(scenario)]
+
+
 def list_aggregator_ids(scenario: Scenario) -> list[str]:
     return [f"volary-compute-{index + 1}/aggregator" for index in range(scenario.store.aggregator_count)]
 
 
 def get_link_rates(scenario: Scenario, topology: Topology) -> dict[str, float | None]:
-    """Return Mbit/s by site. Each replica and each aggregator has a site of its own."""
-    store_sites = map(get_bank, [*list_replica_ids(scenario), *list_aggregator_ids(scenario)])
+    """Return Mbit/s by site. Each replica, storage node and aggregator has a site of its own."""
+    store_sites = map(get_bank, [*list_server_ids(scenario), *list_aggregator_ids(scenario)])
     return dict.fromkeys(store_sites, scenario.links.store_mbps if scenario.links else None) | topology.link_rates
 
 
@@ -82,22 +91,25 @@ def _reserve_url(network: Network, site: Site) -> str:
     return f"https://{site.address}:{network.reserve_port()}"
 
 
-def specify_replicas(scenario: Scenario, network: Network) -> list[MemberSpec]:
-    replicas = []
+def specify_servers(scenario: Scenario, network: Network) -> list[MemberSpec]:
+    """Return the replicas and the storage nodes."""
+    servers = []
     for member_id in list_replica_ids(scenario):
         site = network.sites[get_bank(member_id)]
         url = _reserve_url(network, site)
         peer_url = _reserve_url(network, site) if scenario.store.backend == "etcd" else None
-        replicas.append(MemberSpec(member_id, Role.REPLICA, url, peer_url))
-    return replicas
+        servers.append(MemberSpec(member_id, Role.REPLICA, url, peer_url))
+    for member_id in list_storage_node_ids(scenario):
+        servers.append(MemberSpec(member_id, Role.STORAGE, _reserve_url(network, network.sites[get_bank(member_id)])))
+    return servers
 
 
 def provision_members(
-    scenario: Scenario, workload: Workload, replicas: Sequence[MemberSpec], directory: Path
+    scenario: Scenario, workload: Workload, servers: Sequence[MemberSpec], directory: Path
 ) -> Consortium:
     topology, model = workload.topology, create_model(workload.model_settings)
     members = [
-        *replicas,
+        *servers,
         *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in list_aggregator_ids(scenario)),
         *(
             MemberSpec(member_id, Role.TRAINER, record_count=workload.count_records(member_id))
@@ -134,14 +146,14 @@ class Cluster:
     replica_urls: dict[str, str] = field(init=False)
 
     def __post_init__(self) -> None:
-        replicas = specify_replicas(self.scenario, self.network)
-        self.replica_urls = {replica.member_id: str(replica.url) for replica in replicas}
+        servers = specify_servers(self.scenario, self.network)
+        self.replica_urls = {server.member_id: str(server.url) for server in servers if server.role is Role.REPLICA}
         self.consortium = self.prepared_consortium or provision_members(
-            self.scenario, self.workload, replicas, self.paths.state / "consortium"
+            self.scenario, self.workload, servers, self.paths.state / "consortium"
         )
         save_config(self.paths.admin_config, self.create_client_config(DEFAULT_ADMIN_ID))
-        for replica in replicas:
-            self._add_replica(replica)
+        for server in servers:
+            (self._add_replica if server.role is Role.REPLICA else self._add_storage_node)(server)
         for member_id in list_aggregator_ids(self.scenario):
             self._add_command(member_id, Role.AGGREGATOR, self.create_client_config(member_id), ["aggregate"])
         for trainer_ids in self.workload.topology.trainers_by_bank.values():
@@ -181,8 +193,8 @@ class Cluster:
         for node in self.select_nodes(role):
             node.start_process()
 
-    async def kill_nodes(self, role: Role) -> None:
-        await asyncio.gather(*(node.kill_process() for node in self.select_nodes(role)))
+    async def kill_nodes(self, *roles: Role) -> None:
+        await asyncio.gather(*(node.kill_process() for node in self.nodes.values() if node.role in roles))
 
     def specify_command(self, member_id: str, arguments: Sequence[str]) -> ProcessSpec:
         """Describe `volary ARGUMENTS` at the member's site, with output in the member's log."""
@@ -216,6 +228,17 @@ class Cluster:
             retention=self.scenario.store.retention,
         )
         self._add_command(replica.member_id, Role.REPLICA, config, ["store", "run"])
+
+    def _add_storage_node(self, node: MemberSpec) -> None:
+        host, port = parse_url(str(node.url))
+        config = StorageConfig(
+            credentials=self.consortium.credentials[node.member_id],
+            replica_urls=tuple(self.replica_urls.values()),
+            slice_directory=self.paths.get_data_directory(node.member_id),
+            listen_host=host,
+            listen_port=port,
+        )
+        self._add_command(node.member_id, Role.STORAGE, config, ["storage", "run"])
 
     def _add_command(self, member_id: str, role: Role, config: Section, command: Sequence[str]) -> None:
         spec = self.specify_command(member_id, [*command, str(self.paths.get_config_path(member_id))])

@@ -30,7 +30,7 @@ class Node:
     spec: ProcessSpec
     config_path: Path
     data_directory: Path
-    """A replica's data directory or a trainer's state directory."""
+    """A replica's data directory, a storage node's slice directory or a trainer's state directory."""
     pool: ProcessPool
     history: HistoryWriter
     on_unexpected_exit: Callable[["Node", ExitEvent], None]

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from typing import NoReturn, TypeVar
 
 import msgspec
@@ -16,6 +16,7 @@ from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Head, HeadResponse, Outcome, Status
+from volary.protocol.monitoring import StorageStatus
 from volary.store.commit.scheduler import rank_replicas
 from volary.testbed.checking.history import (
     HistoryWriter,
@@ -68,6 +69,14 @@ class ReplicaProbe:
                     return
             await asyncio.sleep(_RETRY_SECONDS)
 
+    async def get_storage_status(self) -> StorageStatus | None:
+        """Return None unless the replica is ready, since only then its inventories are current."""
+        with contextlib.suppress(RefusalError, UnavailableError):
+            status = await self._get_json("/v1/status", Status)
+            if any(health.member_id == self._member_id and health.state == "ready" for health in status.replicas):
+                return status.storage
+        return None
+
     async def wait_for_outcome(self, update_id: str) -> Outcome:
         """Return the replica's first answer."""
         while True:
@@ -109,6 +118,16 @@ class ReplicaProbe:
     async def _get_json(self, path: str, response_type: type[T]) -> T:
         body = await self._transport.send_request(self._url, Request("GET", path))
         return msgspec.json.decode(body, type=response_type)
+
+
+async def wait_for_slice_copies(probes: Collection[ReplicaProbe], ready_node_id: str | None = None) -> None:
+    """Return once a replica sees `ready_node_id` ready and no slice that lacks a copy which could be made."""
+    while True:
+        for status in filter(None, await asyncio.gather(*(probe.get_storage_status() for probe in probes))):
+            is_ready = all(node.state == "ready" for node in status.nodes if node.member_id == ready_node_id)
+            if is_ready and not (status.is_active and status.under_replicated_count):
+                return
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 @contextlib.asynccontextmanager

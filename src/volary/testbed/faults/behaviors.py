@@ -11,6 +11,7 @@ import time
 from typing import Any
 from unittest import mock
 
+from volary.aggregation.sketches import SlicedSketches
 from volary.aggregator import recomputation
 from volary.aggregator.worker import compute_version
 from volary.client.relay_server import HOLD_SECONDS, RelayServer
@@ -35,7 +36,7 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
         case Kind.CLOCK_SKEW:
             _skew_clock(float(value))
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
-            _stop_in_first_step()
+            (_stop_in_sliced_step if "storage" in arguments else _stop_in_first_step)()
         case Kind.ALTERING_RELAY:
             _alter_relayed_blobs()
         case Kind.WITHHOLDING_RELAY:
@@ -62,6 +63,18 @@ def _stop_in_first_step() -> None:
         return await compute_version(*arguments)
 
     patch = mock.patch.object(recomputation, "compute_version", stop_and_compute)
+    patch.start()
+
+
+def _stop_in_sliced_step() -> None:
+    """A storage node has then sent the statistics of its slices, and not yet their cosines."""
+
+    def stop_and_compare(*arguments: Any) -> Any:
+        patch.stop()
+        os.kill(os.getpid(), signal.SIGSTOP)
+        return SlicedSketches.submit_cosines(*arguments)
+
+    patch = mock.patch.object(SlicedSketches, "submit_cosines", stop_and_compare)
     patch.start()
 
 

@@ -27,6 +27,7 @@ _FILLER_NAME = "filler"
 _CORRUPTED_FILE_COUNT = 12
 _CORRUPTED_LOG_SIZE = 2**18
 _CORRUPTION_STRIDE = 4096
+_SLICE_CORRUPTION_SECONDS = 5.0
 
 
 def _run_command(*command: str | Path) -> None:
@@ -63,7 +64,7 @@ def _use_free_space(directory: Path) -> None:
 async def fill_disk(fault: Fault) -> str:
     """Shrink the volume, then take all free space, including any that the node frees later.
 
-    A replica must keep running. A trainer may stop with an error, and is restarted afterwards.
+    A server must keep running. A trainer may stop with an error, and is restarted afterwards.
     """
     node, directory = fault.node, fault.node.data_directory
     if node.role is Role.TRAINER:
@@ -165,6 +166,8 @@ def _flip_bits(path: Path) -> bool:
 async def corrupt_blobs(fault: Fault) -> str:
     if fault.node.role is Role.TRAINER:
         return await _corrupt_checkpoint(fault)
+    if fault.node.role is Role.STORAGE:
+        return await _corrupt_slices(fault)
     root, list_records = fault.node.data_directory / "blobs", fault.follow_log("deleted a corrupt blob")
     fault.record_start()
     newest = [path for kind in BlobKind for _, path in _list_files_by_age(root / kind)[-_CORRUPTED_FILE_COUNT:]]
@@ -179,6 +182,24 @@ async def corrupt_blobs(fault: Fault) -> str:
                 continue
     await fault.wait_for_end()
     return f"{len(paths)} files were corrupted, and the replica reported {len(list_records())}"
+
+
+async def _corrupt_slices(fault: Fault) -> str:
+    """The newest slices are those of pending updates, which the next step reads."""
+    list_records = fault.follow_log("dropped a corrupt payload")
+
+    def corrupt_newest_log() -> bool:
+        if list_records():
+            return True
+        paths = [path for _, path in _list_files_by_age(fault.node.data_directory) if path.suffix == ".log"]
+        for path in paths[-1:]:
+            _flip_bits(path)
+        return False
+
+    fault.record_start()
+    await wait_for_effect(corrupt_newest_log, "a log record of a corrupt slice", _SLICE_CORRUPTION_SECONDS)
+    await fault.wait_for_end()
+    return f"the node reported {len(list_records())} corrupt records"
 
 
 async def _corrupt_checkpoint(fault: Fault) -> str:

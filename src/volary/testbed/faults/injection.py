@@ -1,6 +1,6 @@
 """Runs a scenario's faults against the cluster.
 
-Invariant: a node has one fault at a time, and a replica's fault lasts until it is ready again.
+Invariant: a node has one fault at a time, and a server's fault lasts until it is ready and its data are repaired.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from volary.testbed.checking.history import FaultEndEvent, NodeEvent, read_histo
 from volary.testbed.cluster.cluster import Cluster
 from volary.testbed.cluster.monitor import MONITOR_ID
 from volary.testbed.cluster.nodes import Node
-from volary.testbed.cluster.probe import ReplicaProbe, open_probes
+from volary.testbed.cluster.probe import ReplicaProbe, open_probes, wait_for_slice_copies
 from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults, resource_faults
 from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
 from volary.testbed.faults.rollback import roll_back_model
@@ -27,7 +27,6 @@ from volary.testbed.scenario.faults import (
     MISUSE_KINDS,
     RELAY_KINDS,
     SEQUENCE_KINDS,
-    STATE_LOSS_KINDS,
     FaultSpec,
     Kind,
     Target,
@@ -97,11 +96,11 @@ def create_fault(spec: FaultSpec, number: int, node: Node, cluster: Cluster, pro
 
 
 async def run_fault(fault: Fault) -> None:
-    """Apply and undo the fault, wait for a replica's recovery, and record the result."""
+    """Apply and undo the fault, wait for a server's recovery, and record the result."""
     evidence = recovery_seconds = error = None
     try:
         evidence = await _INJECTORS[fault.spec.kind](fault)
-        if fault.node.role is Role.REPLICA:
+        if fault.node.role in (Role.REPLICA, Role.STORAGE):
             recovery_seconds = await _wait_for_recovery(fault)
     except FaultError as fault_error:
         error = str(fault_error)
@@ -110,11 +109,15 @@ async def run_fault(fault: Fault) -> None:
 
 
 async def _wait_for_recovery(fault: Fault) -> float:
-    """Return the seconds until the replica is ready. The timeout runs only while a majority is up."""
-    start_time = time.monotonic()
+    """Return the seconds until the server is ready. The timeout runs only while a majority of the replicas is up."""
+    start_time, member_id = time.monotonic(), fault.node.member_id
     while True:
         try:
-            await asyncio.wait_for(fault.probes[fault.node.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
+            async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+                if fault.node.role is Role.STORAGE:
+                    await wait_for_slice_copies(fault.probes.values(), member_id)
+                else:
+                    await fault.probes[member_id].wait_for_recovery()
         except TimeoutError:
             if await asyncio.to_thread(_is_majority_up, fault.cluster):
                 raise FaultError(f"not ready {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
@@ -149,7 +152,7 @@ class _Injector:
     async def run_scheduled_fault(self, spec: FaultSpec) -> None:
         """On a slow machine a disk fault waits for earlier ones, since damaging a majority loses the store."""
         await asyncio.sleep(spec.at_seconds)
-        is_limited = spec.kind in SEQUENCE_KINDS or (spec.kind in STATE_LOSS_KINDS and not spec.members)
+        is_limited = spec.kind in SEQUENCE_KINDS or (spec.can_destroy_data and not spec.members)
         nodes = await (self._select_minority(spec) if is_limited else self._select_nodes(spec))
         await asyncio.gather(*self._start_fault(spec, nodes))
 
@@ -185,12 +188,12 @@ class _Injector:
             await self._released.wait(1.0)
 
     def _is_majority_spared(self, spec: FaultSpec) -> bool:
-        """Return whether `spec` leaves a majority of the replicas unaffected, or is the only fault at replicas."""
-        replica_ids = self._probes.keys()
+        """Return whether the store tolerates `spec` with the current faults, or it is the only one at its role."""
         if spec.kind in SEQUENCE_KINDS:
-            return self._affected_ids.isdisjoint(replica_ids)
-        max_affected_count = max(0, len(replica_ids) // 2 - spec.count)
-        return spec.target.role is not Role.REPLICA or len(self._affected_ids & replica_ids) <= max_affected_count
+            return self._affected_ids.isdisjoint(self._probes)
+        tolerated_count = self._cluster.scenario.store.get_tolerated_failure_count(spec.target.role)
+        affected_count = sum(self._cluster.nodes[name].role is spec.target.role for name in self._affected_ids)
+        return tolerated_count is None or affected_count <= max(0, tolerated_count - spec.count)
 
     async def _select_nodes(self, spec: FaultSpec) -> list[Node]:
         """Wait, for at most EFFECT_TIMEOUT_SECONDS, until a suitable node has no other fault."""

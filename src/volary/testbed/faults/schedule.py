@@ -3,7 +3,14 @@
 import random
 from collections.abc import Iterator
 
-from volary.testbed.scenario.faults import MAJORITY_KINDS, TARGETS_BY_KIND, FaultSpec, Kind, Target
+from volary.testbed.scenario.faults import (
+    MAJORITY_KINDS,
+    REPLICA_UPLOAD_KINDS,
+    TARGETS_BY_KIND,
+    FaultSpec,
+    Kind,
+    Target,
+)
 from volary.testbed.scenario.spec import Scenario
 
 WARM_UP_SECONDS = 10.0
@@ -17,18 +24,23 @@ def list_choices(scenario: Scenario) -> list[tuple[Kind, Target, int]]:
     """Return each (kind, target, count) that the scenario's random faults include, repeated by its weight."""
     if (settings := scenario.random_faults) is None:
         return []
-    replica_count = scenario.store.replica_count
-    excluded_targets = {Target.AGGREGATOR} if scenario.store.aggregator_count == 0 else set()
+    replica_count, storage_node_count = scenario.store.replica_count, scenario.store.storage_node_count
+    node_counts = {Target.AGGREGATOR: scenario.store.aggregator_count, Target.STORAGE: storage_node_count}
+    targets = {target for target in settings.targets if node_counts.get(target, 1)}
     choices = []
     for kind in settings.kinds:
         if kind is Kind.UNREACHABLE_PAYLOAD and not (settings.has_majority_loss and Target.REPLICA in settings.targets):
             continue
+        if kind in REPLICA_UPLOAD_KINDS and storage_node_count:
+            continue
         for target in TARGETS_BY_KIND[kind]:
-            if target in settings.targets and target not in excluded_targets:
+            if target in targets:
                 choices += [(kind, target, 1)] * (_REPLICA_WEIGHT if target is Target.REPLICA else 1)
         if settings.has_majority_loss and kind in MAJORITY_KINDS and Target.REPLICA in settings.targets:
             choices.append((kind, Target.REPLICA, replica_count // 2 + 1))
             choices += [(kind, Target.REPLICA, replica_count)] if kind is Kind.KILL else []
+        if settings.has_majority_loss and kind in MAJORITY_KINDS and Target.STORAGE in targets:
+            choices.append((kind, Target.STORAGE, storage_node_count))
     return choices
 
 

@@ -11,10 +11,10 @@ from volary.testbed.checking.history import FaultEndEvent
 from volary.testbed.cluster.cluster import Cluster
 from volary.testbed.cluster.monitor import MONITOR_ID
 from volary.testbed.cluster.nodes import Node
-from volary.testbed.cluster.probe import ReplicaProbe, open_probes
+from volary.testbed.cluster.probe import ReplicaProbe, open_probes, wait_for_slice_copies
 from volary.testbed.faults.disk_faults import mount_volumes
 from volary.testbed.faults.injection import create_fault, run_fault
-from volary.testbed.machines.schedule import RECOVERY_SECONDS, PlannedFault, needs_ready_majority
+from volary.testbed.machines.schedule import RECOVERY_SECONDS, PlannedFault, needs_all_slices, needs_ready_majority
 from volary.testbed.scenario.faults import Kind
 
 _LEADER_CHECK_SECONDS = 2.0
@@ -46,6 +46,8 @@ async def inject_planned_faults(cluster: Cluster, faults: Sequence[PlannedFault]
                 error = "the node was not running"
             elif needs_ready_majority(spec) and not await _wait_for_majority(probes, target_ids):
                 error = "not injected, because too few other replicas were ready"
+            elif needs_all_slices(spec) and not await _wait_for_copies(probes):
+                error = "not injected, because slices lacked copies"
             else:
                 await run_fault(create_fault(spec, planned.number, node, cluster, probes))
                 return
@@ -61,6 +63,13 @@ async def inject_planned_faults(cluster: Cluster, faults: Sequence[PlannedFault]
 async def _is_leader(probe: ReplicaProbe) -> bool:
     with contextlib.suppress(TimeoutError):
         return await asyncio.wait_for(probe.is_leader(), _LEADER_CHECK_SECONDS)
+    return False
+
+
+async def _wait_for_copies(probes: dict[str, ReplicaProbe]) -> bool:
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(wait_for_slice_copies(probes.values()), RECOVERY_SECONDS)
+        return True
     return False
 
 

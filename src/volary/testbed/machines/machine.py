@@ -154,7 +154,7 @@ class Machine:
             await asyncio.wait_for(self._resolve_updates(cluster), end_time - time.time())
         if self._options.machine_index <= self._plan.observer_index:
             await sleep_until(end_time)
-        await asyncio.gather(cluster.kill_nodes(Role.AGGREGATOR), cluster.kill_nodes(Role.REPLICA))
+        await cluster.kill_nodes(Role.AGGREGATOR, Role.STORAGE, Role.REPLICA)
 
     async def _resolve_updates(self, cluster: Cluster) -> None:
         """Look up each acknowledged update whose outcome this machine's trainers have not learned."""

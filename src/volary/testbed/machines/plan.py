@@ -18,8 +18,10 @@ from volary.testbed.cluster.cluster import (
     get_link_rates,
     list_aggregator_ids,
     list_replica_ids,
+    list_server_ids,
+    list_storage_node_ids,
     provision_members,
-    specify_replicas,
+    specify_servers,
 )
 from volary.testbed.data.dataset_files import save_dataset
 from volary.testbed.data.workload import Workload, create_workload, save_trainer_data
@@ -60,7 +62,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def observer_index(self) -> int:
-        return self.scenario.store.replica_count
+        return len(list_server_ids(self.scenario))
 
     def load_workload(self) -> Workload:
         workload = create_workload(self.scenario, self.data_directory)
@@ -71,16 +73,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def place_sites(scenario: Scenario, topology: Topology, hosts: Sequence[str]) -> dict[str, int]:
-    """Each replica has a machine. The next one has the monitor and the aggregators, and the rest have whole banks."""
-    observer_index, banks = scenario.store.replica_count, topology.trainers_by_bank
+    """Each server has a machine. The next one has the monitor and the aggregators, and the rest have whole banks."""
+    observer_index, banks = len(list_server_ids(scenario)), topology.trainers_by_bank
     if not observer_index + 2 <= len(hosts) <= observer_index + 1 + len(banks):
         raise InputError(
             f"--hosts has {len(hosts)} names, expected {observer_index + 2} to {observer_index + 1 + len(banks)}:"
-            " one per replica, one for the observer, and at least one for the banks"
+            " one per replica and storage node, one for the observer, and at least one for the banks"
         )
     if len(set(hosts)) < len(hosts) or not all(hosts):
         raise InputError(f"--hosts is {','.join(hosts)!r}, expected distinct names that are not empty")
-    machine_by_site = {get_bank(member_id): index for index, member_id in enumerate(list_replica_ids(scenario))}
+    machine_by_site = {get_bank(member_id): index for index, member_id in enumerate(list_server_ids(scenario))}
     machine_by_site |= dict.fromkeys(map(get_bank, list_aggregator_ids(scenario)), observer_index)
     bank_loads = {
         bank: sum(_ATTACKER_MEMORY_FACTOR if member_id in topology.attackers else 1 for member_id in member_ids)
@@ -101,12 +103,13 @@ def prepare_plan(scenario: Scenario, directory: Path, options: PlanOptions) -> P
     placement = Placement(options.hosts, options.port, place_sites(scenario, topology, options.hosts))
     member_ids = {
         Role.REPLICA: list_replica_ids(scenario),
+        Role.STORAGE: list_storage_node_ids(scenario),
         Role.AGGREGATOR: list_aggregator_ids(scenario),
         Role.TRAINER: topology.trainer_ids,
     }
     faults = plan_faults(scenario, member_ids)
     _save_fraud_sample(workload, directory / _FRAUDS_NAME)
-    replicas = specify_replicas(scenario, OverlayNetwork(get_link_rates(scenario, topology), placement))
+    servers = specify_servers(scenario, OverlayNetwork(get_link_rates(scenario, topology), placement))
     plan = Plan(
         plan_id=secrets.token_hex(4),
         scenario=scenario,
@@ -115,7 +118,7 @@ def prepare_plan(scenario: Scenario, directory: Path, options: PlanOptions) -> P
         drain_seconds=options.drain_seconds,
         placement=placement,
         faults=faults,
-        consortium=provision_members(scenario, workload, replicas, directory / "consortium"),
+        consortium=provision_members(scenario, workload, servers, directory / "consortium"),
     )
     (plan.consortium.genesis_directory / _GENESIS_MODEL_NAME).unlink()
 
@@ -149,7 +152,7 @@ def derive_inputs(plan: Plan, directory: Path, machine_index: int, workload: Wor
     """Write version 0 for a replica, and the records of the machine's own trainers."""
     paths.model_settings.write_bytes(msgspec.json.encode(workload.model_settings))
     shutil.copytree(directory / _FRAUDS_NAME, paths.frauds)
-    if machine_index < plan.observer_index:
+    if machine_index < plan.scenario.store.replica_count:
         genesis_directory = get_local_consortium(plan, paths).genesis_directory
         shutil.copytree(plan.consortium.genesis_directory, genesis_directory)
         create_model(workload.model_settings).read_values().tofile(genesis_directory / _GENESIS_MODEL_NAME)

@@ -37,8 +37,12 @@ def needs_ready_majority(spec: FaultSpec) -> bool:
     return spec.kind in STATE_LOSS_KINDS and spec.target.role is Role.REPLICA and not spec.members
 
 
+def needs_all_slices(spec: FaultSpec) -> bool:
+    return spec.can_destroy_data and spec.target is Target.STORAGE and not spec.members
+
+
 def plan_faults(scenario: Scenario, member_ids: Mapping[Role, Sequence[str]]) -> list[PlannedFault]:
-    """As on one machine, random faults and disk faults at replicas are postponed until they spare a majority."""
+    """As on one machine, random faults and disk faults at servers are postponed until the store tolerates them."""
     for index, spec in enumerate(scenario.faults):
         if spec.kind in SEQUENCE_KINDS:
             raise InputError(f"`faults[{index}].kind` is {spec.kind}, which needs every replica on one machine")
@@ -49,8 +53,9 @@ def plan_faults(scenario: Scenario, member_ids: Mapping[Role, Sequence[str]]) ->
     faults: list[PlannedFault] = []
     for spec, is_random in sorted(queue, key=lambda item: item[0].at_seconds):
         seconds = spec.at_seconds
-        if needs_ready_majority(spec) or (is_random and spec.target.role is Role.REPLICA):
-            seconds = _find_start_seconds(spec, faults, scenario.store.replica_count)
+        tolerated_count = scenario.store.get_tolerated_failure_count(spec.target.role)
+        if tolerated_count is not None and (is_random or (spec.can_destroy_data and not spec.members)):
+            seconds = _find_start_seconds(spec, faults, tolerated_count)
         if is_random and seconds > get_last_start_seconds(scenario):
             continue
         if seconds >= scenario.duration_seconds:
@@ -61,14 +66,14 @@ def plan_faults(scenario: Scenario, member_ids: Mapping[Role, Sequence[str]]) ->
     return faults
 
 
-def _find_start_seconds(spec: FaultSpec, faults: Sequence[PlannedFault], replica_count: int) -> float:
+def _find_start_seconds(spec: FaultSpec, faults: Sequence[PlannedFault], tolerated_count: int) -> float:
     end_times = sorted(
         fault.end_seconds
         for fault in faults
-        if fault.spec.target.role is Role.REPLICA and fault.spec.duration_seconds is not None
+        if fault.spec.target.role is spec.target.role and fault.spec.duration_seconds is not None
         for _ in range(1 if fault.is_at_leader else len(fault.member_ids))
     )
-    max_affected_count = max(0, replica_count // 2 - spec.count)
+    max_affected_count = max(0, tolerated_count - spec.count)
     return max([spec.at_seconds, *end_times[::-1][max_affected_count:]])
 
 

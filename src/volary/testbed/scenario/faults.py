@@ -23,12 +23,13 @@ class Target(StrEnum):
     STEP = "step"
     """Only the step process of a replica, while it computes a version."""
     AGGREGATOR = "aggregator"
+    STORAGE = "storage"
     TRAINER = "trainer"
     """A trainer and the relay that it serves. A network fault affects its whole bank."""
 
     @property
     def role(self) -> Role:
-        return Role(self) if self in (Target.AGGREGATOR, Target.TRAINER) else Role.REPLICA
+        return Role(self) if self in (Target.AGGREGATOR, Target.STORAGE, Target.TRAINER) else Role.REPLICA
 
 
 class Kind(StrEnum):
@@ -70,7 +71,7 @@ class Kind(StrEnum):
 
 
 _REPLICAS = (Target.REPLICA, Target.LEADER)
-_NODES = (*_REPLICAS, Target.AGGREGATOR, Target.TRAINER)
+_NODES = (*_REPLICAS, Target.AGGREGATOR, Target.TRAINER, Target.STORAGE)
 _REPLICA_NETWORK_KINDS = (
     Kind.PEER_PARTITION,
     Kind.PARTIAL_PARTITION,
@@ -94,6 +95,8 @@ MISUSE_KINDS = (
 STATE_LOSS_KINDS = (Kind.WIPED_DISK, Kind.OLD_DISK, Kind.ROLLED_BACK_DISK)
 SEQUENCE_KINDS = (Kind.SEQUENTIAL_WIPES, Kind.UNREACHABLE_PAYLOAD)
 """These involve every replica, so no other fault affects a replica meanwhile."""
+REPLICA_UPLOAD_KINDS = (Kind.LOST_ACKNOWLEDGEMENT, Kind.UNREACHABLE_PAYLOAD)
+"""These need trainers that upload to the replicas, which they do only without storage nodes."""
 NAMESPACE_KINDS = (*_REPLICA_NETWORK_KINDS, *_NODE_NETWORK_KINDS, Kind.FULL_DISK)
 """These need the private network and mount namespaces of a scenario with `[links]`."""
 MAJORITY_KINDS = (Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.FULL_DISK)
@@ -101,14 +104,17 @@ MAJORITY_KINDS = (Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.FULL_DISK)
 
 TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     **dict.fromkeys((Kind.KILL, Kind.PAUSE), tuple(Target)),
-    **dict.fromkeys((Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP), (*_REPLICAS, Target.AGGREGATOR)),
+    **dict.fromkeys((Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP), (*_REPLICAS, Target.AGGREGATOR, Target.STORAGE)),
     **dict.fromkeys((Kind.CLOCK_SKEW, *_NODE_NETWORK_KINDS), _NODES),
-    **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK, Kind.CPU_SHORTAGE), _REPLICAS),
-    **dict.fromkeys((Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER)),
+    **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK), _REPLICAS),
+    **dict.fromkeys((Kind.SLOW_LINK, Kind.CPU_SHORTAGE), (*_REPLICAS, Target.STORAGE)),
+    **dict.fromkeys(
+        (Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER, Target.STORAGE)
+    ),
     Kind.ROLLBACK: _REPLICAS,
     Kind.SEQUENTIAL_WIPES: (Target.REPLICA,),
     Kind.UNREACHABLE_PAYLOAD: (Target.TRAINER,),
-    Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER),
+    Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER, Target.STORAGE),
     **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS, *MISUSE_KINDS), (Target.TRAINER,)),
 }
 
@@ -132,6 +138,11 @@ class FaultSpec(Section, frozen=True, kw_only=True):
         if self.duration_seconds is None and self.kind in STATE_LOSS_KINDS:
             raise ValueError(f"`duration_seconds` is required for {self.kind}")
 
+    @property
+    def can_destroy_data(self) -> bool:
+        is_corruption = self.kind is Kind.CORRUPTED_BLOB and self.target is Target.STORAGE
+        return self.kind in STATE_LOSS_KINDS or is_corruption
+
     def check_members(self, index: int, member_ids: Iterable[str]) -> None:
         """`index` is that of this fault in the scenario, and `member_ids` are those with the target's role."""
         if unknown_ids := sorted(set(self.members).difference(member_ids)):
@@ -139,7 +150,7 @@ class FaultSpec(Section, frozen=True, kw_only=True):
 
 
 class RandomFaults(Section, frozen=True, kw_only=True):
-    """Faults that the seed draws. Disks are damaged at no more than a minority of the replicas at a time."""
+    """Faults that the seed draws. Disks are damaged at a minority of the replicas and two storage nodes at most."""
 
     mean_gap_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=1e7)] = 5
     max_duration_seconds: Annotated[float, msgspec.Meta(ge=1, le=1e7)] = 10

@@ -11,10 +11,12 @@ from volary.configuration import Section
 from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, MAX_PARAMETER_COUNT
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, OptimizerConfig
 from volary.protocol.encoding import Count, PositiveCount
+from volary.protocol.placement import COPY_COUNT
+from volary.protocol.roster import Role
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
 from volary.testbed.models import REFERENCE_MODEL
-from volary.testbed.scenario.faults import NAMESPACE_KINDS, FaultSpec, RandomFaults
+from volary.testbed.scenario.faults import NAMESPACE_KINDS, REPLICA_UPLOAD_KINDS, FaultSpec, RandomFaults, Target
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
 from volary.trainer.submit_interval import MIN_INTERVAL_SECONDS
 
@@ -32,11 +34,16 @@ class StoreSection(Section, frozen=True, kw_only=True):
     replica_count: Literal[1, 3, 5] = 3
     aggregator_count: Annotated[int, msgspec.Meta(ge=0, le=100)] = 2
     """Besides the aggregator built into each replica."""
+    storage_node_count: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
     retention: RetentionConfig = RetentionConfig()
 
     def __post_init__(self) -> None:
         if self.backend == "embedded" and self.replica_count != 1:
             raise ValueError(f"`replica_count` is {self.replica_count}, expected 1 with the embedded backend")
+
+    def get_tolerated_failure_count(self, role: Role) -> int | None:
+        """Return how many nodes of `role` may lose their disks at once, or None if the role holds no saved update."""
+        return {Role.REPLICA: self.replica_count // 2, Role.STORAGE: COPY_COUNT - 1}.get(role)
 
 
 class BankSection(Section, frozen=True, kw_only=True):
@@ -58,7 +65,7 @@ class LinkSection(Section, frozen=True, kw_only=True):
     min_mbps: LinkRate = 2
     max_mbps: LinkRate = 1000
     store_mbps: LinkRate | None = None
-    """Of each replica and each aggregator. None: no limit."""
+    """Of each replica, storage node and aggregator. None: no limit."""
 
     def __post_init__(self) -> None:
         if self.max_mbps < self.min_mbps:
@@ -166,6 +173,10 @@ class Scenario(Section, frozen=True, kw_only=True):
         for index, fault in enumerate(self.faults):
             if fault.at_seconds >= self.duration_seconds:
                 raise ValueError(f"`faults[{index}].at_seconds` is {fault.at_seconds}, after `duration_seconds`")
+            if fault.target is Target.STORAGE and not self.store.storage_node_count:
+                raise ValueError(f"`faults[{index}].target` is storage, and `store.storage_node_count` is 0")
+            if fault.kind in REPLICA_UPLOAD_KINDS and self.store.storage_node_count:
+                raise ValueError(f"`faults[{index}].kind` is {fault.kind}, which needs `store.storage_node_count` = 0")
         kinds = {fault.kind for fault in self.faults}.union(self.random_faults.kinds if self.random_faults else ())
         if self.links is None and (namespace_kinds := sorted(kinds.intersection(NAMESPACE_KINDS))):
             raise ValueError(f"faults of kind {', '.join(namespace_kinds)} need a `links` table")
