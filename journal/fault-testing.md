@@ -133,29 +133,29 @@ faults.
 
 Each fault observes its own effect, and lasts beyond its duration until it has. The run fails if there is no effect
 within 45 s, or if a replica is not `ready` within 60 s of its fault's end while a majority is up. In the table, R
-stands for `replica` and `leader`, A for `aggregator` and T for `trainer`.
+stands for `replica` and `leader`, A for `aggregator`, S for `storage` and T for `trainer`.
 
 | `kind` | Targets | Action | Observed effect |
 |---|---|---|---|
-| `kill` | R A T | SIGKILL of the node and its children, then a restart | The exit code |
-| `pause` | R A T | SIGSTOP, then SIGCONT | Process state T |
-| `kill_mid_step`, `pause_mid_step` | R A | The same between receiving a sealed buffer and having its result | A step in progress |
-| `clock_skew` | R A T | A restart with Python's wall clock off by 30 s, an hour or a day. etcd and TLS keep the true time | The time in its log |
-| `partition` | R A T | Packets to and from all other sites are dropped | Lost test datagrams |
+| `kill` | R A T S | SIGKILL of the node and its children, then a restart | The exit code |
+| `pause` | R A T S | SIGSTOP, then SIGCONT | Process state T |
+| `kill_mid_step`, `pause_mid_step` | R A S | The same between receiving a sealed buffer and having its result | A step in progress |
+| `clock_skew` | R A T S | A restart with Python's wall clock off by 30 s, an hour or a day. etcd and TLS keep the true time | The time in its log |
+| `partition` | R A T S | Packets to and from all other sites are dropped | Lost test datagrams |
 | `peer_partition` | R | Only those of the other replicas; clients still reach it | The same |
 | `partial_partition` | R | Only those of one other replica | The same |
-| `one_way_partition` | R A T | Only what it sends, or only what it receives | The same |
+| `one_way_partition` | R A T S | Only what it sends, or only what it receives | The same |
 | `blocked_inbound`, `blocked_outbound` | R | Only the connections that others open, or that it opens | A connection times out |
 | `lost_acknowledgement` | R | Its responses to trainers are dropped; their requests arrive | It acknowledges updates meanwhile |
-| `dropped_connections` | R A T | Every open connection, idle or not, is dropped without a reset; new ones work | Retransmissions |
-| `wiped_disk` | R T | A restart with an empty directory | Deleted files |
+| `dropped_connections` | R A T S | Every open connection, idle or not, is dropped without a reset; new ones work | Retransmissions |
+| `wiped_disk` | R T S | A restart with an empty directory | Deleted files |
 | `sequential_wipes` | `replica` | Every replica is wiped in turn, each once the previous one is `ready` | Deleted files |
 | `unreachable_payload` | T | The only intact copy of its next update is left on a replica that is down, and the trainer is down too | Commits continue |
-| `old_disk` | R T | A restart on a copy that is `duration_seconds` old | Files with newer content |
+| `old_disk` | R T S | A restart on a copy that is `duration_seconds` old | Files with newer content |
 | `rolled_back_disk` | R | The same, in a way that the start gate cannot see, as after a VM snapshot | The same |
 | `rollback` | R | An admin restores a recent or pinned version. With a duration, the replica crashes during the request | The new version |
-| `corrupted_blob` | R T | Bit flips in the newest blobs of each kind, which are then requested; in a trainer's checkpoint | Changed files |
-| `full_disk` | `replica`, T | Its directory is a tmpfs, which is shrunk and kept full. A trainer may exit, and is restarted | ENOSPC |
+| `corrupted_blob` | R T S | Bit flips in the newest blobs of each kind, which are then requested; in a trainer's checkpoint | Changed files |
+| `full_disk` | `replica`, T, S | Its directory is a tmpfs, which is shrunk and kept full. A trainer may exit, and is restarted | ENOSPC |
 | `wrong_proposal` | A | Proposes a wrong hash, and a wrong seal | The refusals |
 | `stalled_proposal` | A | Seals, and never proposes | Its log |
 | `altering_relay` | T | Flips a bit in each blob that it serves | Its log |
@@ -169,8 +169,8 @@ stands for `replica` and `leader`, A for `aggregator` and T for `trainer`.
 | `held_downloads` | T | Repeats downloads or leaves them unread, on as many connections | Its log |
 | `request_flood` | T | Repeats the most expensive requests, on as many connections | Its log |
 | `anonymous_flood` | T | Sends chunks, requests or nothing without a certificate, on as many connections | Its log |
-| `slow_connections`, `slow_link` | R | Each connection to its API gets 64 kbit/s, or its whole link 0.5 Mbit/s | Delayed packets |
-| `cpu_shortage` | R | The node runs for 20 ms of every 200 ms | Process state T |
+| `slow_connections`, `slow_link` | R; S for `slow_link` | Each connection to its API gets 64 kbit/s, or its whole link 0.5 Mbit/s | Delayed packets |
+| `cpu_shortage` | R S | The node runs for 20 ms of every 200 ms | Process state T |
 
 A fault that wipes or restores a drawn replica waits until a majority stays unaffected. With `members` it does not.
 

@@ -8,7 +8,7 @@ from tests.support.etcd import find_etcd
 from tests.support.testbed import read_lines, read_report, run_testbed
 from volary.configuration import load_config
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.scenario.faults import MAJORITY_KINDS, Kind
+from volary.testbed.scenario.faults import MAJORITY_KINDS, REPLICA_UPLOAD_KINDS, TARGETS_BY_KIND, Kind, Target
 from volary.testbed.scenario.spec import Scenario
 
 pytestmark = pytest.mark.integration
@@ -61,6 +61,48 @@ def test_promises_hold_under_faults(tmp_path):
     assert report["version_count"] > SCENARIO["parameters"]["max_staleness"]
 
 
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
+@pytest.mark.timeout(400)
+def test_promises_hold_under_faults_of_storage_nodes(tmp_path):
+    faults = [(8, "wiped_disk", 2), (12, "kill_mid_step", 1), (16, "corrupted_blob", 1), (24, "pause", 2)]
+    scenario = {
+        "duration_seconds": 40,
+        "is_audited": True,
+        "store": {"storage_node_count": 5, "aggregator_count": 0, "retention": {"update_versions": 512}},
+        "banks": {"count": 3, "trainer_count": 7},
+        "work": {"step_count": 1, "periods": [{"min_seconds": 1, "max_seconds": 3}]},
+        "model": {"parameter_count": 2_200_000},
+        "data": {"mean_record_count": 500, "test_record_count": 2000},
+        "faults": [
+            *(
+                {"at_seconds": at, "kind": kind, "target": "storage", "count": count, "duration_seconds": 2}
+                for at, kind, count in faults
+            ),
+            {"at_seconds": 5, "kind": "forgery", "target": "trainer", "duration_seconds": 10},
+        ],
+    }
+    report = read_report(tmp_path, run_testbed(tmp_path, msgspec.toml.encode(scenario).decode()))
+    assert {fault["kind"] for fault in report["faults"] if fault["evidence"]} >= {kind for _, kind, _ in faults}
+    assert "audit" in {event["event"] for event in read_lines(tmp_path / "output" / "history.jsonl")}
+    assert report["merged_count"] > 0
+
+
+def test_storage_scenario_has_every_kind_that_applies():
+    scenario = load_config(ROOT / "scenarios/storage_faults.toml", Scenario)
+    expected_kinds = {kind for kind, targets in TARGETS_BY_KIND.items() if Target.STORAGE in targets}
+    assert {fault.kind for fault in scenario.faults if fault.target is Target.STORAGE} == expected_kinds
+
+
+def test_random_faults_reach_storage_nodes_only_if_there_are_any():
+    scenario = replace(load_config(ROOT / "scenarios/random_faults.toml", Scenario), duration_seconds=900)
+    assert Target.STORAGE not in {fault.target for fault in draw_faults(scenario)}
+    faults = list(draw_faults(replace(scenario, store=replace(scenario.store, storage_node_count=6))))
+    assert {fault.kind for fault in faults} == set(Kind) - set(REPLICA_UPLOAD_KINDS)
+    assert {fault.kind for fault in faults if fault.target is Target.STORAGE and fault.count == 6} == set(
+        MAJORITY_KINDS
+    )
+
+
 def test_fault_scenario_and_page_have_every_kind():
     scenarios = [load_config(ROOT / f"scenarios/{name}.toml", Scenario) for name in ("faults", "overload")]
     assert {fault.kind for scenario in scenarios for fault in scenario.faults} == set(Kind)
@@ -83,6 +125,7 @@ def test_seed_determines_random_faults():
         ({"kind": "flood", "target": "replica"}, "`target`"),
         ({"kind": "wiped_disk", "target": "replica"}, "`duration_seconds`"),
         ({"kind": "full_disk", "target": "replica"}, "`links`"),
+        ({"kind": "kill", "target": "storage"}, "`store.storage_node_count`"),
     ],
 )
 def test_impossible_fault_is_refused(fault, expected_key):

@@ -11,7 +11,7 @@ import pytest
 from tests.support.testbed import create_environment, read_lines
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, get_bank
 from volary.testbed.checking.checker import find_commit_gaps, find_violations
 from volary.testbed.checking.history import (
     AckEvent,
@@ -26,7 +26,7 @@ from volary.testbed.checking.history import (
     read_history,
 )
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.cluster.cluster import list_replica_ids
+from volary.testbed.cluster.cluster import list_replica_ids, list_storage_node_ids
 from volary.testbed.machines.outages import record_outage
 from volary.testbed.machines.plan import place_sites
 from volary.testbed.machines.report import correct_clock_offset, merge_histories
@@ -117,6 +117,18 @@ def test_planned_disk_faults_spare_a_majority(replica_count):
     faults = plan_faults(scenario, {Role.REPLICA: list_replica_ids(scenario)})
     counts = [sum(b.spec.at_seconds <= a.spec.at_seconds < b.end_seconds for b in faults) for a in faults]
     assert len(faults) > 20 and max(counts) == replica_count // 2
+
+
+def test_storage_nodes_have_own_machines_and_lose_two_disks_at_most():
+    random_faults = {"kinds": ["wiped_disk", "corrupted_blob"], "targets": ["storage"], "mean_gap_seconds": 2}
+    values = {"duration_seconds": 600, "store": {"storage_node_count": 6}, "random_faults": random_faults}
+    scenario = msgspec.convert(values, Scenario)
+    node_ids = list_storage_node_ids(scenario)
+    machine_by_site = place_sites(scenario, create_topology(scenario), [f"host-{index}" for index in range(11)])
+    assert [machine_by_site[get_bank(node_id)] for node_id in node_ids] == list(range(3, 9))
+    faults = plan_faults(scenario, {Role.STORAGE: node_ids})
+    counts = [sum(b.spec.at_seconds <= a.spec.at_seconds < b.end_seconds for b in faults) for a in faults]
+    assert len(faults) > 20 and max(counts) == 2
 
 
 def test_only_submitted_update_ids_are_restored():

@@ -142,7 +142,7 @@ class _DishonestTrainer:
             await self._send_update(*self._create_update(head.response.last_sequence + 1, max(0, base_version)))
 
     async def _forge_requests(self, head: VerifiedHead) -> None:
-        """Send another trainer's ID, a body or pieces that its ID does not name, a future base and a self-signed head."""
+        """Send another trainer's ID, a wrong body, a wrong slice_root, a future base and a self-signed head."""
         sequence, version = head.response.last_sequence + 1, head.head.version
         header, payload = self._create_update(sequence, version)
         other_trainer = msgspec.structs.replace(header, trainer=self._member_id[:-1] + "0")

@@ -83,7 +83,7 @@ def find_omitted_faults(plan: Plan, results: Sequence[MachineResult]) -> Iterato
     """Yield an error for each fault at the leader that found none, although all replicas' machines were up."""
     events = (event for result in results for event in result.history)
     numbers = {event.number for event in events if isinstance(event, FaultEvent | FaultEndEvent)}
-    outages = [outage for result in results[: plan.observer_index] for outage in result.outages]
+    outages = [outage for result in results[: plan.scenario.store.replica_count] for outage in result.outages]
     for fault in plan.faults:
         spec, due_time = fault.spec, results[0].start_time + fault.spec.at_seconds
         is_during_outage = any(start <= due_time <= end for start, end in outages)
