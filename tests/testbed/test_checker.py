@@ -190,6 +190,20 @@ def test_deferral_needs_a_fault_that_destroys_payloads(deferred_id, faults, expe
     assert find_codes(history, create_chain(deferred_ids=(deferred_id,))) == expected_codes
 
 
+@pytest.mark.parametrize("kind", ["kill", "wiped_disk"])
+@pytest.mark.parametrize(("node_count", "expected_codes"), [(2, {"update_skipped"}), (3, set())])
+def test_deferral_needs_faults_at_three_storage_nodes(kind, node_count, expected_codes):
+    update = [SubmitEvent("c/1", "c1", 0, time=1), AckEvent("c/1", "c1", time=2)]
+    node_ids = [f"storage-{index}/storage" for index in range(node_count)]
+    faults = [
+        event
+        for name in node_ids
+        for event in (NodeEvent(name, Role.STORAGE, False, time=3), FaultEvent(kind, name, time=3))
+    ]
+    history = [*create_history(), *update, *faults, OutcomeEvent("monitor", "c1", UpdateState.PENDING, time=52)]
+    assert find_codes(history, create_chain(deferred_ids=("c1",))) == expected_codes
+
+
 def test_version_without_merged_update_does_not_end_commit_gap():
     chain = [*create_chain(), ChainEntry(3, "h3", "h2", 50, (), (RejectedEntry("b2", "b/1", "opposed"),))]
     assert find_codes(create_history(stop_time=100), chain) == {"commit_gap"}

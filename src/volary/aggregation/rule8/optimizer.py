@@ -14,6 +14,7 @@ from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.matrices import round_operand
+from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
 from volary.aggregation.rule8.filter.rare_entries import bound_rare_entries
 from volary.aggregation.spectrum import flatten_spectra
 from volary.codec.layout import FloatArray
@@ -42,7 +43,7 @@ def compute_step(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table)
     batch = inputs.batch
     total_mass = max(float(sum_in_order(masses)) + inputs.missing_count, float(sum_in_order(votes)))
     scales = bounds.scales / masses[:, None]
-    step = batch.sum_updates(votes[:, None] * scales, bounds.limits, total_mass)
+    step = batch.merge(votes / MAX_RECORD_WEIGHT, scales, bounds.limits, total_mass / MAX_RECORD_WEIGHT)
     bound_rare_entries(inputs, bounds, votes, masses, total_mass, step)
     amplification = min(AMPLIFICATION_PER_ROOT * math.sqrt(batch.update_count), MAX_SPECTRAL_AMPLIFICATION)
     flatten_spectra(batch.shard, step, inputs.seal.seed, amplification)

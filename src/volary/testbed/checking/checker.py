@@ -10,6 +10,7 @@ import msgspec
 
 from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
+from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role
 from volary.testbed.checking.availability import ReplicaAvailability
 from volary.testbed.checking.history import (
@@ -123,7 +124,8 @@ def _check_outcomes(record: RunRecord) -> Iterator[Violation]:
 def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
     """An update that was acknowledged before another was submitted has its outcome no later than that one.
 
-    Each seal that defers it allows one more version, if a fault can have destroyed a copy of its payload.
+    Each seal that defers it allows one more version, if a fault can have destroyed a copy of its payload at a replica,
+    or faults can have reached every copy of one of its slices.
     """
     submit_times = (
         max((record.submits[u.update_id].time for u in entry.updates if u.update_id in record.submits), default=0.0)
@@ -145,11 +147,15 @@ def _is_deferred(record: RunRecord, update_id: str, version: int) -> bool:
     if submit is None or not entry.deferred_ids or (entry.updates and update_id not in entry.deferred_ids):
         return False
     end_times = {(end.number, end.target): end.time for end in record.select_events(FaultEndEvent)}
-    return any(
-        fault.time < entry.time and submit.time < end_times.get((fault.number, fault.target), math.inf)
+    faults = [
+        fault
         for fault in record.select_events(FaultEvent)
-        if fault.kind in _PAYLOAD_LOSS_KINDS
-    )
+        if fault.time < entry.time and submit.time < end_times.get((fault.number, fault.target), math.inf)
+    ]
+    storage_ids = {event.node for event in record.select_events(NodeEvent) if event.role is Role.STORAGE}
+    if len(storage_ids.intersection(fault.target for fault in faults)) >= COPY_COUNT:
+        return True
+    return any(fault.kind in _PAYLOAD_LOSS_KINDS and fault.target not in storage_ids for fault in faults)
 
 
 def _check_chain_links(record: RunRecord) -> Iterator[Violation]:
