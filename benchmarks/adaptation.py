@@ -11,8 +11,10 @@ import dataclasses
 import functools
 import itertools
 import json
+import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -20,6 +22,7 @@ from learning import BANK_CENTRAL_SHARE, BANK_LOCAL_MARGIN, CENTRAL_BATCH_SIZE
 from simulation_sweep import format_table
 from threadpoolctl import threadpool_limits
 
+from volary import torch_adaptation
 from volary.aggregation.step import run_step
 from volary.codec.sparse import apply_delta
 from volary.evaluation.ranking import rank_scores
@@ -28,16 +31,16 @@ from volary.fraud.adaptation.boosting import train_trees
 from volary.fraud.adaptation.records import MAX_TRAINING_COUNTS, MAX_VALIDATION_COUNTS, BankRecords
 from volary.fraud.input.dataset import concatenate_datasets
 from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit
-from volary.fraud.model.files import load_model, save_model
-from volary.fraud.model.network import FraudModel, design_model
 from volary.testbed.data.streams import LARGE_BANK_COUNT, Consortium
 from volary.testbed.models import create_model
 from volary.testbed.models.baselines import train_baseline
 from volary.testbed.models.metrics import measure_auprc
+from volary.testbed.models.pytorch import TorchModel
 from volary.testbed.simulator import SimulationSettings, run_simulation
 from volary.testbed.simulator.schedule import build_schedule
 from volary.testbed.simulator.workload import create_workload
 from volary.testbed.synthetic import create_generator
+from volary.trainer.pytorch import save_initial_model
 
 CENTRAL, HONEST, TARGETED = "central", "none", "targeted"
 """Under TARGETED, the attackers add records like those of the bank with its own pattern, with the opposite labels."""
@@ -104,7 +107,7 @@ def get_path(directory, settings, name):
 
 
 def train_shared_model(directory, settings, condition):
-    if (path := get_path(directory, settings, f"{condition}.safetensors")).exists():
+    if (path := get_path(directory, settings, f"{condition}.npy")).exists():
         return
     data = load_data_set(settings)
     workload = data.poison_workload() if condition == TARGETED else data.workload
@@ -123,7 +126,28 @@ def train_shared_model(directory, settings, condition):
 
         attack = HONEST if condition == TARGETED else condition
         run_simulation(msgspec.structs.replace(settings, attack=attack), follow_step, workload)
-    save_model(path, FraudModel(design_model(workload.schema, settings.parameter_count, settings.seed), values), 0)
+    np.save(path, values)
+
+
+def load_shared_model(directory, settings, condition):
+    model = create_model(settings.create_model_settings(load_data_set(settings).workload.schema))
+    model.write_values(np.load(get_path(directory, settings, f"{condition}.npy")))
+    return model
+
+
+def adapt_module(model, records):
+    """Return the SDK's adaptation of the test bed's PyTorch `model`."""
+
+    def create_features(dataset):
+        return model.encode_features(dataset, slice(None))
+
+    training, validation = ((create_features(part), part.labels) for part in (records.training, records.validation))
+    with tempfile.TemporaryDirectory() as directory:
+        save_initial_model(model.module, shared_path := Path(directory) / "shared")
+        options = {"training": training, "validation": validation, "legitimate_weight": records.legitimate_weight}
+        torch_adaptation.adapt_model(model.module, shared_path, path := Path(directory) / "adapted", **options)
+        adapted = torch_adaptation.load_adapted_model(model.module, path)
+    return SimpleNamespace(compute_scores=lambda dataset: adapted(*create_features(dataset)).numpy())
 
 
 def measure_bank(options, settings, bank):
@@ -134,9 +158,11 @@ def measure_bank(options, settings, bank):
     rng = np.random.default_rng(0)
     models = {"own": train_trees(records, rng)}
     for name in (CENTRAL, *options.conditions):
-        models[name], _ = load_model(get_path(options.directory, settings, f"{name}.safetensors"))
-        if name != CENTRAL:
-            models[f"adapted {name}"] = adapt_model(models[name], models["own"], records, rng)
+        models[name] = model = load_shared_model(options.directory, settings, name)
+        if name != CENTRAL and isinstance(model, TorchModel):
+            models[f"adapted {name}"] = adapt_module(model, records)
+        elif name != CENTRAL:
+            models[f"adapted {name}"] = adapt_model(model.network, models["own"], records, rng)
     figures = {}
     for name, model in models.items():
         scores = model.compute_scores(test)
@@ -178,6 +204,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--data", nargs="+", default=["payments", "issuers"])
+    parser.add_argument("--model", default="reference", help="or a PyTorch model of the test bed, such as mlp")
     parser.add_argument("--seeds", nargs="+", type=int, default=[910])
     parser.add_argument("--conditions", nargs="+", default=[HONEST, "sign_flip", TARGETED], help="or other attacks")
     parser.add_argument("--bank-count", type=int, default=100)
@@ -190,7 +217,7 @@ def main():
     common_fields = {"stream": Consortium.UNEVEN, "trainers_per_bank": 1, "attacker_share": ATTACKER_SHARE}
     common_fields |= {"bank_count": options.bank_count, "duration_seconds": options.duration_seconds}
     runs = [
-        SimulationSettings(data=data, seed=seed, checkpoint_count=1, **common_fields)
+        SimulationSettings(data=data, model=options.model, seed=seed, checkpoint_count=1, **common_fields)
         for seed, data in itertools.product(options.seeds, options.data)
     ]
     rows = []

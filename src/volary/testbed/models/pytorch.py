@@ -80,11 +80,15 @@ class TorchModel(Model):
         self._config = settings.optimizer
         self._standardizer = Standardizer(settings.schema) if settings.schema.statistics else None
 
-    def compute_logits(self, dataset: Dataset, rows: RowSelection) -> torch.Tensor:
+    def encode_features(self, dataset: Dataset, rows: RowSelection) -> tuple[torch.Tensor, torch.Tensor]:
         numbers = select_array_rows(dataset.numeric, rows)
         features = self._standardizer.expand_numbers(numbers, 1.0) if self._standardizer else expand_numbers(numbers)
         categories = select_array_rows(dataset.categorical, rows).astype(np.int64)
-        logits: torch.Tensor = self.module(torch.from_numpy(features), torch.from_numpy(categories))
+        return torch.from_numpy(features), torch.from_numpy(categories)
+
+    def compute_logits(self, dataset: Dataset, rows: RowSelection) -> torch.Tensor:
+        features, categories = self.encode_features(dataset, rows)
+        logits: torch.Tensor = self.module(features, categories)
         return logits.reshape(len(features))
 
     def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
