@@ -9,6 +9,7 @@ Recall is on the following bank's own records with the pattern, at its false-pos
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import subprocess
@@ -27,16 +28,24 @@ from volary.testbed.network import enter_private_network, run_batch
 from volary.testbed.synthetic import create_generator
 
 DAY_COUNT, MATURITY_DAYS, DAY_SECONDS = 100, 30, 86400
-LABELLING_BANKS, FOLLOWING_BANKS = (0, 1, 2), (3, 4)
+LABELLING_RANKS, FOLLOWING_RANKS = (1, 3, 5), (0, 4)
+"""Among the banks, from the most frauds to the fewest."""
 PATTERN_FRAUD_COUNT = 30
 """At each labelling bank."""
 FALSE_POSITIVE_RATE = 0.01
 
 
-def add_pattern(columns, rows, rng):
-    """Turn `rows` into frauds with an unusual value in each of three columns."""
-    for name in ("payment_count_30d", "distinct_merchant_count_7d", "merchant_visit_count"):
-        columns[name][rows] = np.nanquantile(columns[name], rng.uniform(0.93, 1, len(rows))).astype(columns[name].dtype)
+@functools.cache
+def select_pattern_values(generator):
+    """Return the top 7% of the values of three columns that every bank has."""
+    columns = generator.generate_test_columns(100_000)[0]
+    names = [name for name in generator.schema.numeric_columns if not np.isnan(columns[name]).any()]
+    return {name: np.sort(columns[name])[-7000:] for name in names[-3:]}
+
+
+def add_pattern(generator, columns, rows, rng):
+    for name, values in select_pattern_values(generator).items():
+        columns[name][rows] = rng.choice(values, len(rows))
     columns["is_fraud"][rows] = True
 
 
@@ -55,7 +64,7 @@ def add_bank(generator, index):
     write_days(f"bank-{index}/records/0.parquet", generator.generate_trainer_columns(index, 0)[0], 0, DAY_COUNT)
     with Path(f"{member_id}.toml").open("a") as file:
         file.write(f'\n[data]\npath = "records"\ntime_column = "booked"\nlabel_maturity_days = {MATURITY_DAYS}\n')
-        file.write("\n[schedule]\nstep_count = 256\nwork_period_seconds = 5\n")
+        file.write("\n[schedule]\nstep_count = 256\nwork_period_seconds = 10\n")
     return member_id
 
 
@@ -63,7 +72,7 @@ def measure_model(path, generator, bank):
     """Return the recall on the pattern, and the AUPRC on new records without it."""
     scorer, columns = Scorer(path), generator.generate_trainer_columns(bank, 1)[0]
     labels, scores = columns["is_fraud"].copy(), scorer.score_dataset(encode_columns(scorer.schema, columns))
-    add_pattern(columns, rows := np.flatnonzero(~labels)[:1000], np.random.default_rng(0))
+    add_pattern(generator, columns, rows := np.flatnonzero(~labels)[:1000], np.random.default_rng(0))
     ranking = rank_scores(scores, labels)
     pattern_scores = scorer.score_dataset(encode_columns(scorer.schema, columns).select_rows(rows))
     recall = np.mean(pattern_scores > ranking.find_threshold(FALSE_POSITIVE_RATE))
@@ -87,20 +96,24 @@ def run_benchmark(stack, options):
     create_store(nodes, options, generator)
     for member_id in [add_bank(generator, index) for index in range(options.bank_count)]:
         nodes.restart_node(NEW_CHECKOUT, member_id)
-    paths = {start_follower(stack, bank, value): bank for bank in FOLLOWING_BANKS for value in options.tolerances}
+    banks = np.argsort(
+        [-generator.generate_trainer_columns(bank, 0)[0]["is_fraud"].sum() for bank in range(options.bank_count)]
+    )
+    labelling_banks, following_banks = (banks[list(ranks)].tolist() for ranks in (LABELLING_RANKS, FOLLOWING_RANKS))
+    paths = {start_follower(stack, bank, value): bank for bank in following_banks for value in options.tolerances}
     time.sleep(options.initial_seconds)
     for bank in range(options.bank_count):
         columns = generator.generate_trainer_columns(bank, 2)[0]
         row_count = len(generator.generate_trainer_columns(bank, 0)[0]["is_fraud"]) // DAY_COUNT
-        if bank in LABELLING_BANKS:
-            add_pattern(columns, np.arange(PATTERN_FRAUD_COUNT), rng)
+        if bank in labelling_banks:
+            add_pattern(generator, columns, np.arange(PATTERN_FRAUD_COUNT), rng)
         day = {name: values[:row_count] for name, values in columns.items()}
         write_days(f"bank-{bank}/records/1.parquet", day, DAY_COUNT, 1)
     start_time = time.monotonic()
     while (seconds := time.monotonic() - start_time) < options.duration_seconds:
         run_command(NEW_CHECKOUT, "export", ADMIN_CONFIG, "head")
         figures = {path: measure_model(path, generator, bank) for path, bank in paths.items()}
-        figures["head"] = measure_model("head", generator, FOLLOWING_BANKS[0])
+        figures["head"] = measure_model("head", generator, following_banks[0])
         print(json.dumps({"seconds": round(seconds), "recall_and_auprc": figures}), flush=True)
         time.sleep(60 - (time.monotonic() - start_time) % 60)
     nodes.check_running()

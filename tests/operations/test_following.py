@@ -11,6 +11,7 @@ from tests.fraud.test_adaptation import SCHEMA, write_records
 from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
 from volary.configuration import save_config
+from volary.fraud.adaptation.adaptation import adapt_file
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.operations import following
@@ -30,6 +31,14 @@ def follow_once(cluster, run_volary):
     write_records("records/first.parquet", 1, ["common"], 8000)
     cluster.call(cluster.commit_versions(2))
     return lambda options="": run_volary(f"{COMMAND} {options}").strip()
+
+
+def replace_auprcs(monkeypatch, loss, shared_auprc):
+    def adapt_with_loss(path, records, *arguments):
+        auprc = records.measure_auprc(records.score_validation(Scorer("deployed").score_dataset))
+        return adapt_file(path, records, *arguments)._replace(auprcs={"adapted": auprc - loss, "shared": shared_auprc})
+
+    monkeypatch.setattr(following, "adapt_file", adapt_with_loss)
 
 
 def test_only_a_better_model_is_promoted(cluster, run_volary, follow_once):
@@ -103,13 +112,6 @@ def test_calibration_needs_untrained_records_and_outlasts_a_promotion(cluster, r
 
 def test_losses_of_successive_promotions_stay_within_the_tolerance(cluster, follow_once, monkeypatch):
     assert follow_once() == "promoted"
-    adapt_file = following.adapt_file
-
-    def adapt_with_loss(path, records, *arguments):
-        auprc = records.measure_auprc(records.score_validation(Scorer("deployed").score_dataset))
-        return adapt_file(path, records, *arguments)._replace(auprcs={"adapted": auprc - loss})
-
-    monkeypatch.setattr(following, "adapt_file", adapt_with_loss)
     for loss, expected in [
         (0.004, "promoted"),
         (0.004, "promoted"),
@@ -117,11 +119,24 @@ def test_losses_of_successive_promotions_stay_within_the_tolerance(cluster, foll
         (-0.003, "promoted"),
         (0.004, "promoted"),
     ]:
+        replace_auprcs(monkeypatch, loss, 0)
         cluster.call(cluster.commit_versions(1))
         assert follow_once("--tolerance 0.01 --keep 2") == expected, loss
     assert follow_once("--tolerance 0.5") == "not_better"
     history = sorted(Path("deployed.history").glob("*.safetensors"))
     assert [Scorer(path).metadata["parent_version"] for path in history] == ["6", "7"]
+
+
+@pytest.mark.parametrize(
+    ("loss", "shared_auprc", "expected"), [(0.01, 0.5, "promoted"), (0.1, 0.5, "not_better"), (0.01, 0, "not_better")]
+)
+def test_better_version_wins_if_the_adapted_models_differ_by_chance(
+    cluster, follow_once, monkeypatch, loss, shared_auprc, expected
+):
+    assert follow_once() == "promoted"
+    replace_auprcs(monkeypatch, loss, shared_auprc)
+    cluster.call(cluster.commit_versions(1))
+    assert follow_once() == expected
 
 
 def test_later_candidate_downloads_only_deltas(cluster, follow_once, monkeypatch):

@@ -27,8 +27,6 @@ _SHARED_ODDS_FACTORS = (1.0, 1 / 4, 1 / 16, 1 / 256)
 _MAX_LOCAL_LOSS = 0.01
 """Of AUPRC, below the bank's own model."""
 _SAMPLING_MARGIN = 0.3
-"""Divided by the square root of the fraud count: a loss that chance explains costs no foreign pattern.
-It shrinks with the shared version's AUPRC, since an untrained version has no pattern to keep."""
 _NEWTON_STEP_COUNT = 50
 _MIN_STEP_SIZE = 1e-6
 
@@ -61,6 +59,11 @@ def check_class_counts(labels: NDArray[np.bool_], description: str) -> None:
         )
 
 
+def estimate_auprc_error(labels: NDArray[np.bool_]) -> float:
+    """Return the difference between two similar models' AUPRCs on these records that chance explains."""
+    return _SAMPLING_MARGIN / math.sqrt(labels.sum())
+
+
 def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_], legitimate_weight: float) -> Blend:
     """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records.
 
@@ -86,7 +89,8 @@ def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_],
         blends.append(Blend(LinearScore(fitted.weights, fitted.bias + offset), shared))
     auprcs = [measure_auprc(blend.compute_scores(component_scores)) for blend in blends]
     shared_auprc, own_auprc = measure_auprc(component_scores[0]), measure_auprc(component_scores[-1])
-    margin = _SAMPLING_MARGIN / math.sqrt(labels.sum()) * min(1, shared_auprc / own_auprc)
+    # An untrained version has no foreign pattern to keep, so the margin shrinks with its AUPRC.
+    margin = estimate_auprc_error(labels) * min(1, shared_auprc / own_auprc)
     min_auprc = min(own_auprc, max(auprcs)) - _MAX_LOCAL_LOSS - margin
     index = next(index for index, auprc in enumerate(auprcs) if auprc >= min_auprc)
     if slope > 0 and auprcs[index] < shared_auprc:

@@ -1,7 +1,8 @@
 """Keeps a bank's deployed model current.
 
 Invariants: the deployed file changes only by one rename, to a model that is already in the history directory. Over
-any run of promotions, the losses of AUPRC on the bank's records, less the gains, stay below the tolerance.
+any run of promotions, the losses of AUPRC on the bank's records, less the gains, stay below the tolerance plus
+the sampling error.
 """
 
 import contextlib
@@ -17,11 +18,13 @@ import numpy as np
 
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import StoreClient
+from volary.evaluation.blending import estimate_auprc_error
 from volary.files import write_file_atomically
 from volary.fraud.adaptation.adaptation import adapt_file
 from volary.fraud.adaptation.records import BankRecords, sample_records
 from volary.fraud.input.discovery import FileRevision, list_files
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.adapted import AdaptedModel
 from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
@@ -110,6 +113,8 @@ class _DeployedModel(NamedTuple):
     is_calibrated: bool = False
     auprc: float | None = None
     """None if any candidate may replace it."""
+    shared_auprc: float = 0.0
+    """Of the version in it."""
     loss: float = 0.0
     version: int | None = None
 
@@ -156,7 +161,10 @@ class ModelFollower:
         fields = {"version": version, "auprc": adaptation.auprcs["adapted"], "deployed_auprc": deployed.auprc}
         if deployed.auprc is not None:
             loss = deployed.auprc - adaptation.auprcs["adapted"]
-            if loss >= 0 and (deployed.loss + loss >= self._tolerance or version == deployed.version):
+            # A lucky adaptation must not hold off every later version, which knows more of the other banks' patterns.
+            is_shared_better = adaptation.auprcs["shared"] > deployed.shared_auprc
+            max_loss = self._tolerance + is_shared_better * estimate_auprc_error(records.validation.labels)
+            if loss >= 0 and (deployed.loss + loss >= max_loss or version == deployed.version):
                 self._last_inputs = inputs
                 return self._log_outcome("not_better", **fields)
             adaptation.metadata[LOSS_KEY] = str(max(0.0, deployed.loss + loss))
@@ -194,8 +202,10 @@ class ModelFollower:
         if problem := trained_check.find_problem():
             logger.warning("%s", problem)
         auprc = records.measure_auprc(records.score_validation(deployed.score_dataset))
+        shared = deployed.model.shared if isinstance(deployed.model, AdaptedModel) else deployed.model
+        shared_auprc = records.measure_auprc(records.score_validation(shared.compute_scores))
         loss = float(deployed.metadata.get(LOSS_KEY, 0))
-        return _DeployedModel(is_calibrated, auprc, loss, int(version) if version.isdecimal() else None)
+        return _DeployedModel(is_calibrated, auprc, shared_auprc, loss, int(version) if version.isdecimal() else None)
 
     def _promote_model(self, version: int, content: bytes) -> None:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"
