@@ -5,6 +5,7 @@
     python -m benchmarks.age DIRECTORY --placeholder-count 19456
 
 Each of the 3 replicas has its own network namespace and a link of 1 Gbps. benchmarks/aged_chain.py describes the chain.
+Placeholders are empty files, which the replicas find damaged and try to repair during the run.
 With --old-checkout, that release runs first. Its replicas are then upgraded one at a time, and archive the chain.
 The exit status is 1 if an outcome is wrong or an audit has a finding.
 """
@@ -101,8 +102,10 @@ class AgedStore(contextlib.ExitStack):
         self.context.load_cert_chain(admin.credentials.certificate, admin.credentials.private_key)
 
     def get_command(self, *arguments):
-        python = self.options.old_checkout / ".venv/bin/python" if self.release == "old" else sys.executable
-        return [str(python), "-I" if self.release == "old" else "-P", "-m", "volary", *map(str, arguments)]
+        prefix = [sys.executable]
+        if self.release == "old":
+            prefix = ["env", "--unset", "PYTHONPATH", self.options.old_checkout / ".venv/bin/python"]
+        return list(map(str, [*prefix, "-P", "-m", "volary", *arguments]))
 
     def start_replica(self, index):
         with (self.directory / f"replica{index}.log").open("ab") as log:
@@ -225,7 +228,9 @@ class AgedStore(contextlib.ExitStack):
     def time_audit(self, name):
         start_time, start_cpu_seconds = time.monotonic(), sum(os.times()[2:4])
         command = self.get_command("audit", self.directory / "admin.toml", "--json", "--timeout", 120)
-        report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+        report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+        placeholder_codes = {"unrecoverable", "under_replicated"} if self.options.placeholder_count else set()
+        assert {finding["code"] for finding in report["findings"]} <= placeholder_codes, report["findings"]
         print_result(
             self.release,
             name,

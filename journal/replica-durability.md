@@ -66,6 +66,7 @@ Packs also bound the file count, which grew by 5 million a year in one directory
 
 ## Rejoin time and disk use
 
+These figures precede [archived segments](archive.md), whose benchmark replaced this one.
 `python -m benchmarks.rejoin DIR --version-count 10000` times a wiped replica of three from its start until it is `ready`,
 at 1 Gbit/s, on a busy machine. The rule's state has 24 bytes per trainer.
 

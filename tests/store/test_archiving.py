@@ -288,7 +288,11 @@ async def test_packed_chain_is_archived_once_the_roster_requires_certificates(tm
             return "archive_backlog" in [problem.code for problem in (await cluster.admin.get_status()).health.problems]
 
         await wait_until(has_backlog)
-        await change_roster(cluster, lambda roster: replace(roster, requires_certificates=True))
+        with monkeypatch.context() as patch:
+            patch.setattr("volary.store.segments.catalog.SEGMENT_VERSION_COUNT", 1024)
+            await change_roster(cluster, lambda roster: replace(roster, requires_certificates=True))
+            await cluster.restart_replica(0, RETENTION, "verified_head")
+        replica = cluster.replicas[0]
         await wait_until_archived(cluster, history[11][0])
         assert [version for version, item in history.items() if is_hot(replica, item[0])] == [0, 12, 13, 14, 15]
         await wait_until(lambda: not replica.get_health().inventory.unarchived_count)
@@ -314,7 +318,8 @@ async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_pa
             await liar.write_ledger(head=replace(liar.replica.ledger.view.head, hash=parent))
             await wait_until(lambda: all(item.chain.get_hash(7) == parent for item in cluster.replicas.values()))
         for replica in cluster.replicas.values():
-            await replica.archiver.archive_versions()
+            with pytest.raises(UnavailableError, match="does not descend"):
+                await replica.archiver.archive_versions()
             assert replica.archiver.find_catalog(3) is None
 
 
@@ -347,3 +352,16 @@ async def test_read_errors_in_the_archive_end_without_a_restart(tmp_path, monkey
         await wait_for_state(cluster, 0, "ready")
         assert await read_history(cluster.admin, 15) == history
         assert run_paths <= set(get_archive(cluster, 0).iterdir())
+
+
+async def test_archive_directory_is_reused_after_the_loss_of_the_data_directory(tmp_path):
+    async with start_aged_cluster(tmp_path, 3, head_version=11) as (cluster, history):
+        await cluster.stop_replica(0)
+        get_archive(cluster, 0).rename(target := tmp_path / "cold")
+        inodes = {path: path.stat().st_ino for path in target.glob("*.segment")}
+        shutil.rmtree(cluster.configs[0].data_directory)
+        cluster.configs[0] = replace(cluster.configs[0], archive_directory=target)
+        await cluster.start_replicas(0)
+        await wait_until_archived(cluster, history[7][0])
+        assert {path: path.stat().st_ino for path in target.glob("*.segment")} == inodes
+        assert await read_history(await cluster.connect(cluster.admin_id, 0), 11) == history

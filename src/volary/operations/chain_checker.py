@@ -181,12 +181,8 @@ def _check_record(
     for trainer, count in Counter(entry.trainer for entry in entries).items():
         if count > 1:
             yield FindingCode.DUPLICATE_TRAINER, f"trainer {trainer} has {count} updates in one version"
-    reasons = {
-        entry.update_id: get_rejection_reason(
-            entry, seal.version - 1, roster.parameters.max_staleness, roster, seal.waiting_enrolments
-        )
-        for entry in entries
-    }
+    conditions = seal.version - 1, roster.parameters.max_staleness, roster, seal.waiting_enrolments
+    reasons = {entry.update_id: get_rejection_reason(entry, *conditions) for entry in entries}
     for merged in record.merged:
         if reason := reasons[merged.update_id]:
             yield FindingCode.INADMISSIBLE_MERGE, f"update {merged.update_id} is merged although it is {reason}"

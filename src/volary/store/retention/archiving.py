@@ -40,6 +40,7 @@ class Archiver:
         blobs: ReplicatedBlobs,
         repair: SegmentRepair,
         certify: Callable[[CheckpointStatement], Awaitable[Signed]],
+        verify_head: Callable[[], Awaitable[None]],
         get_verified_hash: Callable[[int], str | None],
         list_retained_ranges: Callable[[], Sequence[VersionRange]],
         update_version_count: int,
@@ -51,6 +52,7 @@ class Archiver:
         self._blobs = blobs
         self._repair = repair
         self._certify = certify
+        self._verify_head = verify_head
         self._get_verified_hash = get_verified_hash
         self._list_retained_ranges = list_retained_ranges
         self._update_version_count = update_version_count
@@ -82,6 +84,8 @@ class Archiver:
         if not view.roster.requires_certificates and not self._segments.catalog.segments:
             return
         await self._chain.catch_up()
+        if view.head.version + 1 - self._chain.first_hot_version >= 2 * catalogs.SEGMENT_VERSION_COUNT:
+            await self._verify_head()  # An idle store signs nothing that would do so.
         try:
             while len(self._list_uncertified_segments()) < _MAX_UNCERTIFIED_COUNT and (
                 versions := self._find_due_versions()

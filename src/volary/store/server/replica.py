@@ -185,6 +185,7 @@ class Replica:
             blobs=blobs,
             repair=self.segment_repair,
             certify=self.certifier.certify,
+            verify_head=self.chain_verifier.verify_head,
             get_verified_hash=self.chain_verifier.get_verified_hash,
             list_retained_ranges=self.archive.list_required_ranges,
             update_version_count=config.retention.update_versions,
