@@ -40,7 +40,7 @@ def simulate_overload(initial_rate, capacity, unused_share=0):
 def test_overload_fills_the_links_with_a_bounded_queue(initial_rate, capacity, unused_share):
     used_share, max_seconds = simulate_overload(initial_rate, capacity, unused_share)
     assert used_share > 0.9
-    assert max_seconds < TARGET_SCATTER_SECONDS + 5 * SIZE / capacity
+    assert max_seconds < 2 * TARGET_SCATTER_SECONDS
 
 
 def test_the_rate_does_not_rise_while_it_limits_nothing():

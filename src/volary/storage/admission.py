@@ -10,10 +10,7 @@ from collections.abc import Callable
 
 from volary.protocol.errors import Reason, RefusalError
 
-TARGET_SCATTER_SECONDS = 0.6
-_TARGET_QUEUE_LENGTH = 3
-"""The target grows by the time of this many updates, without which a slow link would idle between them."""
-_MAX_QUEUE_SECONDS = 1.2
+TARGET_SCATTER_SECONDS = 0.8
 MAX_WAIT_SECONDS = 0.8
 """A client takes a node that is silent for 2 s for dead."""
 MIN_BYTES_PER_SECOND = 100_000
@@ -32,7 +29,7 @@ class UploadPacer:
         self._base_rate = bytes_per_second
         self._throughput = 0.0
         self._error = 0.0
-        """By how much the last scatter was faster than its target, as a share of it."""
+        """By how much the last scatter was faster than TARGET_SCATTER_SECONDS, as a share of it."""
         self._get_time = get_time
         self._next_time = self._sample_time = get_time()
 
@@ -54,8 +51,7 @@ class UploadPacer:
         now = self._get_time()
         decay = math.exp((self._sample_time - now) / _THROUGHPUT_SECONDS)
         self._throughput = self._throughput * decay + stored_size / _THROUGHPUT_SECONDS
-        queue_seconds = min(_MAX_QUEUE_SECONDS, _TARGET_QUEUE_LENGTH * stored_size / self._base_rate)
-        self._error = max(_MIN_ERROR, 1 - seconds / (TARGET_SCATTER_SECONDS + queue_seconds))
+        self._error = max(_MIN_ERROR, 1 - seconds / TARGET_SCATTER_SECONDS)
         if self._error < 0 or self._next_time > now:
             factor = math.exp(_INTEGRAL_GAIN_PER_SECOND * self._error * min(1.0, now - self._sample_time))
             self._base_rate = max(
