@@ -37,6 +37,7 @@ def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
     holdings = Holdings(0b11, max_update_count=2)
     for _ in range(3):
         holdings.apply_changes("liar", {"a": 0xFF, "b": 0b11, "c": 0b11}, 0.0)
+    assert not holdings.is_corroborated("a")
     holdings.apply_changes("first", {"a": 0b11}, 0.0)
     holdings.apply_changes("second", {"a": 0b01}, 0.0)
     assert not holdings.is_durable("a")
@@ -45,4 +46,4 @@ def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
     assert holdings.is_durable("a")
     holdings.remove_node("liar")
     assert not holdings.is_durable("a")
-    assert holdings.change_times.keys() == {"a"}
+    assert (holdings.change_times.keys(), holdings.is_corroborated("a")) == ({"a"}, True)

@@ -12,10 +12,12 @@ from volary.client.download import download_version
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
 from volary.protocol import storage as messages
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Role, Signature
 from volary.protocol.storage import Registration
-from volary.protocol.update import UpdateStatement, compute_update_id
+from volary.protocol.update import UpdateStatement, compute_update_id, encode_envelope
 from volary.storage import scatter
 from volary.store.retention import slices
 from volary.store.shards.bundles import create_bundle
@@ -142,3 +144,21 @@ async def test_downloads_come_from_the_nodes_and_survive_false_bytes(tmp_path):
         for node in cluster.nodes.values():
             node.cache.read_blob = read_false_blob
         assert ((await download_version(client, 1))[-1] == expected).all()
+
+
+async def test_pieces_that_contradict_payload_hash_give_one_version_that_an_audit_recomputes(tmp_path):
+    """A trainer and the node that takes its upload collude. No other node can check `payload_hash`."""
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
+        _, other_payload = cluster.create_update(header.trainer, sequence=2)
+        header = replace(header, payload_hash=compute_hash(other_payload))
+        update_id, signature = compute_update_id(header), sign_update(cluster, header)
+        with pytest.raises(IntegrityError):
+            verify_blob(BlobKind.UPDATE, update_id, encode_envelope(header, other_payload, signature))
+        await cluster.nodes[0].scatter.store_bundle(
+            update_id, create_bundle(cluster.layout, header, signature, payload)
+        )
+        await wait_until(lambda: cluster.replicas[0].storage.holdings.is_durable(update_id))
+        client = await cluster.get_client(cluster.get_node_id(0))
+        await client.register_updates([Registration(header, signature, len(payload), is_stored=True)], 0)
+        await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])

@@ -8,9 +8,15 @@ from volary.codec.sparse import encode_update
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.roster import Signature
-from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope
+from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.storage.slice_log import SliceLog
-from volary.store.shards.bundles import create_bundle, join_envelope, select_pieces, verify_pieces
+from volary.store.shards.bundles import (
+    create_bundle,
+    decode_bundle_envelope,
+    encode_bundle_envelope,
+    select_pieces,
+    verify_pieces,
+)
 
 PAYLOAD = encode_update(SLICED_LAYOUT, np.random.default_rng(0).normal(size=SLICED_LAYOUT.size).astype(np.float32))
 HEADER = UpdateHeader("a/b", 1, 0, compute_hash(PAYLOAD), slice_root=compute_payload_root(SLICED_LAYOUT, PAYLOAD))
@@ -32,7 +38,7 @@ async def test_records_of_one_update_join_after_a_restart(tmp_path):
     assert log.log_id != first.log_id
     assert log.list_changes(0) == {UPDATE_ID: 0b1111}
     whole, part, unknown = await log.read_bundles([(UPDATE_ID, 0b1111), (UPDATE_ID, 0b0100), ("0" * 64, 1)])
-    assert decode_envelope(join_envelope(SLICED_LAYOUT, whole)) == (HEADER, PAYLOAD)
+    assert decode_bundle_envelope(encode_bundle_envelope(whole)) == whole == BUNDLE
     assert (list(dict(part.pieces)), unknown) == ([2], None)
 
 

@@ -1,6 +1,7 @@
 """Runs the step on stored objects: for a replica, for a remote aggregator and for an audit."""
 
 import asyncio
+import dataclasses
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeAlias
 
@@ -8,6 +9,7 @@ from volary.aggregation.kernels import Payload
 from volary.aggregation.registry import RULES
 from volary.aggregation.step import StepInput, StepResult, run_step
 from volary.codec.layout import Layout
+from volary.codec.slicing import get_slice_count
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, Seal, VersionRecord
@@ -15,7 +17,7 @@ from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import decode_roster
-from volary.protocol.update import UpdateHeader, decode_envelope
+from volary.protocol.update import UpdateHeader, decode_envelope, decode_pieces
 
 BlobReader: TypeAlias = Callable[[BlobKind, Sequence[str]], Awaitable[Sequence[Buffer]]]
 """Returns the verified bytes of each named blob, in order."""
@@ -34,16 +36,23 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
     update_ids = list_required_updates(buffer, decode_roster(roster_data))
     updates = dict(zip(update_ids, map(decode_envelope, await read_blobs(BlobKind.UPDATE, update_ids)), strict=True))
     headers = {name: header for name, (header, _) in updates.items()}
-    payloads = {name: payload for name, (_, payload) in updates.items()}
-    return await asyncio.to_thread(
-        run_step, await create_step_input(buffer, headers, payloads, read_blobs), thread_count
-    )
+    inputs = await create_step_input(buffer, headers, {}, read_blobs)
+    payloads = {name: _read_payload(inputs.layout, header, body) for name, (header, body) in updates.items()}
+    return await asyncio.to_thread(run_step, dataclasses.replace(inputs, payloads=payloads), thread_count)
+
+
+def _read_payload(layout: Layout, header: UpdateHeader, body: Buffer) -> Payload:
+    """Return b"", which is malformed, for a wrong number of pieces."""
+    if not header.slice_root:
+        return body
+    pieces = decode_pieces(body)
+    return dict(enumerate(pieces)) if len(pieces) == get_slice_count(layout) else b""
 
 
 async def create_step_input(
     buffer: SealedBuffer, headers: Mapping[str, UpdateHeader], payloads: Mapping[str, Payload], read_blobs: BlobReader
 ) -> StepInput:
-    """`headers` and `payloads` have exactly the IDs of `list_required_updates`. No update blob is read."""
+    """`headers` has exactly the IDs of `list_required_updates`. No update blob is read."""
     seal = buffer.seal
     parent_data, roster_data = await read_blobs(BlobKind.CHAIN, [buffer.parent_hash, seal.roster_hash])
     parent, roster = decode_object(parent_data, Manifest), decode_roster(roster_data)

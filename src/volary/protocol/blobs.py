@@ -2,9 +2,11 @@
 
 from enum import StrEnum
 
+from blake3 import blake3
+
 from volary.protocol.encoding import Buffer, compute_hash
 from volary.protocol.errors import IntegrityError
-from volary.protocol.update import compute_update_id, decode_envelope
+from volary.protocol.update import compute_slice_root, compute_update_id, decode_envelope, decode_pieces
 
 
 class BlobKind(StrEnum):
@@ -20,8 +22,12 @@ class BlobKind(StrEnum):
 def verify_blob(kind: BlobKind, name: str, data: Buffer) -> None:
     """Raise IntegrityError unless `data` is the object that `name` identifies."""
     if kind is BlobKind.UPDATE:
-        header, payload = decode_envelope(data)
-        is_intact = compute_update_id(header) == name and compute_hash(payload) == header.payload_hash
+        header, body = decode_envelope(data)
+        if header.slice_root:
+            is_intact = compute_slice_root([blake3(item).digest() for item in decode_pieces(body)]) == header.slice_root
+        else:
+            is_intact = compute_hash(body) == header.payload_hash
+        is_intact &= compute_update_id(header) == name
     else:
         is_intact = compute_hash(data) == name
     if not is_intact:

@@ -11,6 +11,8 @@ from volary.protocol.roster import Signature
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32})?\Z")]
 SliceRoot: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z")]
 
+_Pieces: TypeAlias = Annotated[list[memoryview], msgspec.Meta(max_length=32)]
+
 _LENGTH_SIZE = 2
 
 
@@ -76,6 +78,14 @@ def decode_envelope(envelope: Buffer) -> tuple[UpdateHeader, memoryview]:
     """Split an envelope without copying the payload and without checking its hash."""
     header_data, payload = _split_envelope(envelope)
     return decode_object(header_data, UpdateHeader), payload
+
+
+def decode_pieces(body: Buffer) -> list[memoryview]:
+    """In a store, the envelope of a header with `slice_root` holds the encoded list of pieces instead of the payload.
+
+    A node that holds some pieces cannot check `payload_hash`, so only the root defines such an update's content.
+    """
+    return decode_object(body, _Pieces)
 
 
 def read_envelope_signature(envelope: Buffer) -> Signature | None:

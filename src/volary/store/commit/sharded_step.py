@@ -10,13 +10,13 @@ from volary.aggregator.worker import create_step_input
 from volary.concurrency import map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import Buffer, decode_object, encode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.storage import StepContext
-from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, read_envelope_signature
+from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.store.commit.step_process import STEP_TIMEOUT
 from volary.store.peers.replication import ReplicatedBlobs
-from volary.store.shards.bundles import create_bundle, select_pieces
+from volary.store.shards.bundles import decode_bundle_envelope, select_pieces
 from volary.store.shards.nodes import StorageNodes
 from volary.store.shards.rounds import Rounds
 
@@ -100,9 +100,9 @@ class ShardedStep:
 
     async def _push_slices(self, node_id: str, mask: int, update_id: str) -> None:
         envelope = await self._blobs.read_blob(BlobKind.UPDATE, update_id)
-        header, payload = decode_envelope(envelope)
-        if (signature := read_envelope_signature(envelope)) is None:
-            raise UnavailableError(f"update {update_id} has no signature")
-        bundle = await asyncio.to_thread(create_bundle, self._storage.layout, header, signature, payload)
+        try:
+            bundle = await asyncio.to_thread(decode_bundle_envelope, envelope)
+        except IntegrityError as error:
+            raise UnavailableError(str(error)) from error
         if not await self._storage.calls.push_bundle(node_id, select_pieces(bundle, mask)):
             raise UnavailableError(f"{node_id} did not store the slices of update {update_id}")

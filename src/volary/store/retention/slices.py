@@ -19,7 +19,7 @@ ABANDONED_SECONDS = 120.0
 """An update that is neither pending nor committed this long after a node last stored it is released."""
 _SETTLING_SECONDS = 1.0
 """The copies of a newer update may be in transit."""
-_SCAN_CHUNK_SIZE = 512
+_SCAN_CHUNK_SIZE = 2048
 
 
 class SliceMaintenance:
@@ -83,14 +83,14 @@ class SliceMaintenance:
 
     async def _find_scarce_slices(self, update_ids: list[str], node_ids: Collection[str] | None) -> dict[str, int]:
         """A slice without any copy is omitted: its trainer uploads a pending update again."""
-        holdings, masks = self._storage.holdings, {}
+        holdings, masks = self._storage.holdings, dict[str, int]()
         if not self._storage.is_active:  # The replicas then copy the updates.
             return {}
-        for index, update_id in enumerate(update_ids, 1):
-            if mask := holdings.find_scarce_slices(update_id, COPY_COUNT, node_ids):
-                masks[update_id] = mask & ~holdings.find_scarce_slices(update_id, 1, node_ids)
-            if index % _SCAN_CHUNK_SIZE == 0:
-                await asyncio.sleep(0)
+        for start in range(0, len(update_ids), _SCAN_CHUNK_SIZE):
+            scarce = holdings.find_scarce_slices(update_ids[start : start + _SCAN_CHUNK_SIZE], COPY_COUNT, node_ids)
+            absent = holdings.find_scarce_slices(scarce, 1, node_ids)
+            masks |= {update_id: mask & ~absent.get(update_id, 0) for update_id, mask in scarce.items()}
+            await asyncio.sleep(0)
         return {update_id: mask for update_id, mask in masks.items() if mask}
 
     async def _copy_slices(self, masks: dict[str, int]) -> None:

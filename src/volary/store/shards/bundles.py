@@ -5,13 +5,20 @@ from collections.abc import Sequence
 import msgspec
 
 from volary.codec.layout import Layout
-from volary.codec.slicing import get_slice_count, hash_pieces, join_pieces, split_payload, verify_piece
-from volary.protocol.encoding import Buffer, compute_hash
+from volary.codec.slicing import get_slice_count, hash_pieces, split_payload, verify_piece
+from volary.protocol.encoding import Buffer, compute_hash, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.protocol.placement import create_mask
 from volary.protocol.roster import Signature
 from volary.protocol.storage import Bundle
-from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
+from volary.protocol.update import (
+    UpdateHeader,
+    compute_update_id,
+    decode_envelope,
+    decode_pieces,
+    encode_envelope,
+    read_envelope_signature,
+)
 
 
 def get_full_mask(layout: Layout) -> int:
@@ -20,8 +27,6 @@ def get_full_mask(layout: Layout) -> int:
 
 def create_bundle(layout: Layout, header: UpdateHeader, signature: Signature, payload: Buffer) -> Bundle:
     """Return the bundle of every slice. It is not verified."""
-    if not header.slice_root:
-        return Bundle(header, signature, [], [(0, memoryview(payload))])
     pieces = split_payload(layout, payload)
     return Bundle(
         header, signature, hash_pieces(pieces), [(index, memoryview(item)) for index, item in enumerate(pieces)]
@@ -59,8 +64,20 @@ def verify_pieces(layout: Layout, bundle: Bundle) -> str:
     return compute_update_id(header)
 
 
-def join_envelope(layout: Layout, bundle: Bundle) -> bytes:
+def encode_bundle_envelope(bundle: Bundle) -> bytes:
     """`bundle` has every slice."""
     pieces = [piece for _, piece in sorted(bundle.pieces)]
-    payload = join_pieces(layout, pieces) if bundle.header.slice_root else pieces[0]
-    return encode_envelope(bundle.header, payload, bundle.signature)
+    return encode_envelope(
+        bundle.header, encode_object(pieces) if bundle.header.slice_root else pieces[0], bundle.signature
+    )
+
+
+def decode_bundle_envelope(envelope: Buffer) -> Bundle:
+    """Invert `encode_bundle_envelope`. Raise IntegrityError if the update has no signature."""
+    header, body = decode_envelope(envelope)
+    if (signature := read_envelope_signature(envelope)) is None:
+        raise IntegrityError(f"an update of {header.trainer} has no signature")
+    if not header.slice_root:
+        return Bundle(header, signature, [], [(0, body)])
+    pieces = decode_pieces(body)
+    return Bundle(header, signature, hash_pieces(pieces), list(enumerate(pieces)))

@@ -27,8 +27,9 @@ STALL_SECONDS = 3.0
 CALL_TIMEOUT_SECONDS = 60.0
 """Ends a response that trickles."""
 
-_PUSH_CONCURRENCY = 4
-_MAX_PUSH_BYTES = 2 * 2**20
+_PUSH_CONCURRENCY = 2
+"""Low, so that bundles form batches and each connection stays past TCP's slow start."""
+_MAX_PUSH_BYTES = 4 * 2**20
 
 
 def count_bundle_bytes(bundle: Bundle) -> int:

@@ -3,7 +3,9 @@
 A node may lie about itself, which makes it one of the two nodes whose loss an update survives.
 """
 
+import functools
 import sys
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from volary.protocol.placement import COPY_COUNT, select_covered
@@ -18,34 +20,50 @@ class Holdings:
         """By node, and then by update ID."""
         self.change_times: dict[str, float] = {}
         """By update ID: when a node last reported it."""
+        self._reporter_counts: Counter[str] = Counter()
 
     def apply_changes(self, node_id: str, masks: Mapping[str, int], now: float) -> None:
         node_masks = self.masks.setdefault(node_id, {})
         for name, mask in masks.items():
             if name in node_masks or len(node_masks) < self._max_update_count:
                 update_id = sys.intern(name)
+                self._reporter_counts[update_id] += update_id not in node_masks
                 node_masks[update_id], self.change_times[update_id] = mask & self.full_mask, now
 
     def remove_node(self, node_id: str) -> None:
         for update_id in self.masks.pop(node_id, {}):
-            if not any(update_id in masks for masks in self.masks.values()):
-                del self.change_times[update_id]
+            self._reporter_counts[update_id] -= 1
+            if not self._reporter_counts[update_id]:
+                del self.change_times[update_id], self._reporter_counts[update_id]
 
     def remove_update(self, update_id: str) -> list[str]:
         """Return the nodes that had reported it."""
         self.change_times.pop(update_id, None)
+        self._reporter_counts.pop(update_id, None)
         return [node_id for node_id, masks in self.masks.items() if masks.pop(update_id, None) is not None]
+
+    def is_corroborated(self, update_id: str) -> bool:
+        """Return whether two nodes have reported the update. One could claim an update that only replicas hold."""
+        return self._reporter_counts.get(update_id, 0) > 1
 
     def get_mask(self, node_id: str, update_id: str) -> int:
         return self.masks[node_id].get(update_id, 0) if node_id in self.masks else 0
 
-    def find_scarce_slices(self, update_id: str, copy_count: int, node_ids: Collection[str] | None = None) -> int:
-        """Return the slices with fewer than `copy_count` copies on `node_ids`, by default on all nodes."""
-        masks = (masks.get(update_id, 0) for key, masks in self.masks.items() if node_ids is None or key in node_ids)
-        return self.full_mask & ~select_covered(filter(None, masks), copy_count)
+    def find_scarce_slices(
+        self, update_ids: Collection[str], copy_count: int, node_ids: Collection[str] | None = None
+    ) -> dict[str, int]:
+        """Return, by update that has any, the slices with under `copy_count` copies on `node_ids` (default: all)."""
+
+        @functools.cache  # Most updates have the same masks.
+        def select_scarce(*masks: int | None) -> int:
+            return self.full_mask & ~select_covered(filter(None, masks), copy_count)
+
+        inventories = [masks for key, masks in self.masks.items() if node_ids is None or key in node_ids] or [{}]
+        scarce_masks = map(select_scarce, *(map(masks.get, update_ids) for masks in inventories))
+        return {update_id: mask for update_id, mask in zip(update_ids, scarce_masks, strict=True) if mask}
 
     def is_durable(self, update_id: str) -> bool:
-        return not self.find_scarce_slices(update_id, COPY_COUNT)
+        return select_covered((masks.get(update_id, 0) for masks in self.masks.values()), COPY_COUNT) == self.full_mask
 
     def select_sources(self, update_id: str, mask: int, node_ids: Iterable[str]) -> dict[str, int]:
         """Divide the slices in `mask` among their first holders in `node_ids`. One without a holder is omitted."""

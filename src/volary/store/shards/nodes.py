@@ -1,6 +1,5 @@
 """The storage nodes as one place in which a replica finds payloads. Without any in the roster, it holds nothing."""
 
-import asyncio
 import contextlib
 import random
 import ssl
@@ -12,12 +11,11 @@ from volary.codec.slicing import get_slice_count
 from volary.concurrency import map_concurrently
 from volary.identity.roster import MAX_MEMBER_COUNT
 from volary.identity.signatures import Verifier
-from volary.protocol.blobs import BlobKind, verify_blob
-from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import COPY_COUNT, assign_slices
 from volary.protocol.storage import COPIES_PATH, MAX_BATCH_SIZE, Bundle, CopyOrder
 from volary.store.ledger.membership import Membership
-from volary.store.shards.bundles import get_bundle_mask, get_full_mask, join_envelope, merge_bundles
+from volary.store.shards.bundles import encode_bundle_envelope, get_bundle_mask, get_full_mask, merge_bundles
 from volary.store.shards.calls import StorageCalls
 from volary.store.shards.holdings import Holdings
 from volary.store.shards.inventories import Inventories
@@ -65,19 +63,19 @@ class StorageNodes:
         """Return the pending updates of which a replica needs no copy."""
         if not self.is_active:
             return set()
-        node_ids = self.reachable_ids
-        return {name for name in update_ids if not self.holdings.find_scarce_slices(name, 1, node_ids)}
+        corroborated_ids = set(filter(self.holdings.is_corroborated, update_ids))
+        return corroborated_ids.difference(self.holdings.find_scarce_slices(corroborated_ids, 1, self.reachable_ids))
 
     def is_retained(self, update_id: str) -> bool:
         """Return whether a replica needs no copy of this committed update. An unreachable node may come back."""
-        return len(self._membership.storage_nodes) >= COPY_COUNT and update_id in self.holdings.change_times
+        return len(self._membership.storage_nodes) >= COPY_COUNT and self.holdings.is_corroborated(update_id)
 
     def check_removal(self, remaining_ids: Collection[str], update_ids: Collection[str]) -> None:
         """Raise UnavailableError if only nodes outside `remaining_ids` can deliver a slice of one of `update_ids`."""
         node_ids, find_scarce_slices = self.reachable_ids, self.holdings.find_scarce_slices
         if removed_ids := node_ids.difference(remaining_ids):
             kept_ids = node_ids - removed_ids
-            if any(find_scarce_slices(key, 1, kept_ids) != find_scarce_slices(key, 1, node_ids) for key in update_ids):
+            if find_scarce_slices(update_ids, 1, kept_ids) != find_scarce_slices(update_ids, 1, node_ids):
                 raise UnavailableError(
                     f"only {', '.join(sorted(removed_ids))} hold some slices of pending updates; revoke at most two "
                     "storage nodes at a time, and wait until `volary status` reports no missing copies"
@@ -92,7 +90,7 @@ class StorageNodes:
         """Return whether every node has answered, and some slice of the update is on none."""
         if not self._membership.storage_nodes:
             return True
-        return await self.inventories.refresh() and bool(self.holdings.find_scarce_slices(update_id, 1))
+        return await self.inventories.refresh() and bool(self.holdings.find_scarce_slices([update_id], 1))
 
     async def fetch_envelope(self, update_id: str) -> bytes | None:
         """Assemble an update from its slices. Return None unless reachable nodes deliver all of them."""
@@ -114,13 +112,7 @@ class StorageNodes:
                 return None
             await map_concurrently(read_slices, sources.items())
             missing_mask &= ~get_bundle_mask(self.layout, merge_bundles(bundles)) if bundles else missing_mask
-        try:
-            envelope = await asyncio.to_thread(join_envelope, self.layout, merge_bundles(bundles))
-            await asyncio.to_thread(verify_blob, BlobKind.UPDATE, update_id, envelope)
-        except (IntegrityError, RefusalError):  # Its trainer has signed a `slice_root` of another payload.
-            self.inventories.release_updates([update_id])
-            return None
-        return envelope
+        return encode_bundle_envelope(merge_bundles(bundles))
 
     async def copy_slices(self, node_id: str, masks: Mapping[str, int]) -> bool:
         """Have `node_id` fetch the slices in `masks`, by update ID, that it lacks. Return whether each had a source."""

@@ -11,15 +11,15 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from volary.codec.layout import Layout
-from volary.codec.slicing import compute_payload_root
+from volary.codec.slicing import hash_pieces, split_payload
 from volary.codec.sparse import get_max_payload_size, validate_payload
 from volary.concurrency import cancel_tasks, retrieve_exception
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import compute_hash
+from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, SubmitQuery
 from volary.protocol.roster import Signature
-from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
+from volary.protocol.update import UpdateHeader, compute_slice_root, compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
@@ -176,6 +176,8 @@ class Submissions:
         if compute_hash(payload) != header.payload_hash:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have payload_hash {header.payload_hash}")
         validate_payload(self._layout, payload)
-        if header.slice_root and compute_payload_root(self._layout, payload) != header.slice_root:
+        if not header.slice_root:
+            return encode_envelope(header, payload, signature)
+        if compute_slice_root(hash_pieces(pieces := split_payload(self._layout, payload))) != header.slice_root:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have slice_root {header.slice_root}")
-        return encode_envelope(header, payload, signature)
+        return encode_envelope(header, encode_object(pieces), signature)
