@@ -8,7 +8,7 @@ from tests.support.etcd import find_etcd
 from tests.support.testbed import read_lines, read_report, run_testbed
 from volary.configuration import load_config
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.scenario.faults import MAJORITY_KINDS, REPLICA_UPLOAD_KINDS, TARGETS_BY_KIND, Kind, Target
+from volary.testbed.scenario.faults import MAJORITY_KINDS, TARGETS_BY_KIND, Kind, Target
 from volary.testbed.scenario.spec import Scenario
 
 pytestmark = pytest.mark.integration
@@ -97,7 +97,8 @@ def test_random_faults_reach_storage_nodes_only_if_there_are_any():
     scenario = replace(load_config(ROOT / "scenarios/random_faults.toml", Scenario), duration_seconds=900)
     assert Target.STORAGE not in {fault.target for fault in draw_faults(scenario)}
     faults = list(draw_faults(replace(scenario, store=replace(scenario.store, storage_node_count=6))))
-    assert {fault.kind for fault in faults} == set(Kind) - set(REPLICA_UPLOAD_KINDS)
+    assert {fault.kind for fault in faults} == set(Kind) - {Kind.LOST_ACKNOWLEDGEMENT, Kind.UNREACHABLE_PAYLOAD}
+    assert Target.STEP not in {fault.target for fault in faults}
     assert {fault.kind for fault in faults if fault.target is Target.STORAGE and fault.count == 6} == set(
         MAJORITY_KINDS
     )

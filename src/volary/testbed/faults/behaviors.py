@@ -36,7 +36,7 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
         case Kind.CLOCK_SKEW:
             _skew_clock(float(value))
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
-            (_stop_in_sliced_step if "storage" in arguments else _stop_in_first_step)()
+            (_stop_in_first_step if "aggregate" in arguments else _stop_in_sliced_step)()
         case Kind.ALTERING_RELAY:
             _alter_relayed_blobs()
         case Kind.WITHHOLDING_RELAY:
@@ -67,7 +67,7 @@ def _stop_in_first_step() -> None:
 
 
 def _stop_in_sliced_step() -> None:
-    """A storage node has then sent the statistics of its slices, and not yet their cosines."""
+    """The statistics of the slices have then been exchanged, and their cosines have not."""
 
     def stop_and_compare(*arguments: Any) -> Any:
         patch.stop()

@@ -126,7 +126,7 @@ async def hold_paused(fault: Fault) -> AsyncIterator[int]:
 async def interrupt_step(fault: Fault) -> str:
     """Kill or pause a whole node after it has received a sealed buffer and before it has a result."""
     inject = kill_node if fault.spec.kind is Kind.KILL_MID_STEP else pause_node
-    if fault.node.role is Role.REPLICA:
+    if fault.node.role is Role.REPLICA and not fault.cluster.scenario.store.uses_storage_nodes:
         async with _stop_child(fault, Target.STEP):
             return f"{await inject(fault)}, with a step in progress"
     async with _patch_process(fault):

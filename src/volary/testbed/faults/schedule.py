@@ -5,11 +5,11 @@ from collections.abc import Iterator
 
 from volary.testbed.scenario.faults import (
     MAJORITY_KINDS,
-    REPLICA_UPLOAD_KINDS,
     TARGETS_BY_KIND,
     FaultSpec,
     Kind,
     Target,
+    needs_unsharded_store,
 )
 from volary.testbed.scenario.spec import Scenario
 
@@ -31,10 +31,8 @@ def list_choices(scenario: Scenario) -> list[tuple[Kind, Target, int]]:
     for kind in settings.kinds:
         if kind is Kind.UNREACHABLE_PAYLOAD and not (settings.has_majority_loss and Target.REPLICA in settings.targets):
             continue
-        if kind in REPLICA_UPLOAD_KINDS and storage_node_count:
-            continue
         for target in TARGETS_BY_KIND[kind]:
-            if target in targets:
+            if target in targets and not (scenario.store.uses_storage_nodes and needs_unsharded_store(kind, target)):
                 choices += [(kind, target, 1)] * (_REPLICA_WEIGHT if target is Target.REPLICA else 1)
         if settings.has_majority_loss and kind in MAJORITY_KINDS and Target.REPLICA in settings.targets:
             choices.append((kind, Target.REPLICA, replica_count // 2 + 1))

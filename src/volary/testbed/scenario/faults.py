@@ -95,8 +95,6 @@ MISUSE_KINDS = (
 STATE_LOSS_KINDS = (Kind.WIPED_DISK, Kind.OLD_DISK, Kind.ROLLED_BACK_DISK)
 SEQUENCE_KINDS = (Kind.SEQUENTIAL_WIPES, Kind.UNREACHABLE_PAYLOAD)
 """These involve every replica, so no other fault affects a replica meanwhile."""
-REPLICA_UPLOAD_KINDS = (Kind.LOST_ACKNOWLEDGEMENT, Kind.UNREACHABLE_PAYLOAD)
-"""These need trainers that upload to the replicas, which they do only without storage nodes."""
 NAMESPACE_KINDS = (*_REPLICA_NETWORK_KINDS, *_NODE_NETWORK_KINDS, Kind.FULL_DISK)
 """These need the private network and mount namespaces of a scenario with `[links]`."""
 MAJORITY_KINDS = (Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.FULL_DISK)
@@ -117,6 +115,11 @@ TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER, Target.STORAGE),
     **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS, *MISUSE_KINDS), (Target.TRAINER,)),
 }
+
+
+def needs_unsharded_store(kind: Kind, target: Target) -> bool:
+    """With storage nodes, trainers do not upload to the replicas, and a replica's step process is idle."""
+    return kind in (Kind.LOST_ACKNOWLEDGEMENT, Kind.UNREACHABLE_PAYLOAD) or target is Target.STEP
 
 
 class FaultSpec(Section, frozen=True, kw_only=True):

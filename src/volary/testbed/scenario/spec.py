@@ -16,7 +16,7 @@ from volary.protocol.roster import Role
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
 from volary.testbed.models import REFERENCE_MODEL
-from volary.testbed.scenario.faults import NAMESPACE_KINDS, REPLICA_UPLOAD_KINDS, FaultSpec, RandomFaults, Target
+from volary.testbed.scenario.faults import NAMESPACE_KINDS, FaultSpec, RandomFaults, Target, needs_unsharded_store
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
 from volary.trainer.submit_interval import MIN_INTERVAL_SECONDS
 
@@ -40,6 +40,10 @@ class StoreSection(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.backend == "embedded" and self.replica_count != 1:
             raise ValueError(f"`replica_count` is {self.replica_count}, expected 1 with the embedded backend")
+
+    @property
+    def uses_storage_nodes(self) -> bool:
+        return self.storage_node_count >= COPY_COUNT
 
     def get_tolerated_failure_count(self, role: Role) -> int | None:
         """Return how many nodes of `role` may lose their disks at once, or None if the role holds no saved update."""
@@ -175,8 +179,8 @@ class Scenario(Section, frozen=True, kw_only=True):
                 raise ValueError(f"`faults[{index}].at_seconds` is {fault.at_seconds}, after `duration_seconds`")
             if fault.target is Target.STORAGE and not self.store.storage_node_count:
                 raise ValueError(f"`faults[{index}].target` is storage, and `store.storage_node_count` is 0")
-            if fault.kind in REPLICA_UPLOAD_KINDS and self.store.storage_node_count:
-                raise ValueError(f"`faults[{index}].kind` is {fault.kind}, which needs `store.storage_node_count` = 0")
+            if self.store.uses_storage_nodes and needs_unsharded_store(fault.kind, fault.target):
+                raise ValueError(f"`faults[{index}]` is {fault.kind} at {fault.target}, which needs no storage nodes")
         kinds = {fault.kind for fault in self.faults}.union(self.random_faults.kinds if self.random_faults else ())
         if self.links is None and (namespace_kinds := sorted(kinds.intersection(NAMESPACE_KINDS))):
             raise ValueError(f"faults of kind {', '.join(namespace_kinds)} need a `links` table")
