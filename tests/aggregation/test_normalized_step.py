@@ -75,6 +75,21 @@ def test_learning_rate_falls_with_time_and_with_the_median_age():
     assert compute_learning_rate(0, 4 * fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE / 4)
 
 
+@pytest.mark.parametrize(
+    ("record_counts", "expected_ratio"),
+    [([], 1), ([10_000] * 4, 1), ([10**7], 1.6), ([10**9] * 4, 2.4)],
+    ids=["undeclared", "small", "partly_declared", "large"],
+)
+def test_rate_outside_lookup_tables_stays_high_for_longer_with_more_records(record_counts, expected_ratio):
+    layout = Layout([("bias", (64,)), ("table", (256, 2))])
+    chain = StepChain(layout, name_trainers(4), 1, "unfiltered")
+    for trainer, count in zip(chain.trainers, record_counts, strict=False):
+        chain.roster.members[trainer] = replace(chain.roster.members[trainer], record_count=count)
+    for _ in range(60):
+        change = layout.split(chain.commit_updates(dict.fromkeys(range(4), np.ones(layout.size))))
+    assert change["bias"].mean() / change["table"].mean() == pytest.approx(expected_ratio, rel=0.1)
+
+
 def test_update_is_discounted_only_beyond_the_age_of_a_slow_link():
     chain = StepChain(LAYOUT, name_trainers(10), 2, "unfiltered")
     chain.roster = replace(chain.roster, parameters=replace(chain.roster.parameters, max_staleness=16))

@@ -18,6 +18,7 @@ from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
 from volary.aggregation.rule8.filter.rare_entries import bound_rare_entries
 from volary.aggregation.spectrum import flatten_spectra
 from volary.codec.layout import FloatArray
+from volary.codec.slicing import is_lookup_table
 
 AMPLIFICATION_PER_ROOT = 1.5
 """Times the square root of the buffer size. The small singular values of a small buffer's mean are mostly noise."""
@@ -27,18 +28,25 @@ MAX_RESCALING = 64.0
 
 INITIAL_LEARNING_RATE = 2.5
 FINAL_LEARNING_RATE = 0.1
-ANNEALING_ROUNDS = 15.0
-"""The rate is then halfway between the two."""
+MIN_ANNEALING_ROUNDS = 15.0
+"""The rate is then halfway between the two. Lookup tables always have this value: they gain little from a high rate,
+and one bank can steer the rows that only it reads."""
+MAX_ANNEALING_ROUNDS = 300.0
+RECORDS_PER_ANNEALING_ROUND = 1_000_000
+"""Of the whole roster. With fewer records, a longer phase at a high rate would memorize them."""
 MAX_MEDIAN_AGE = 0.6
 """In rounds. The amplitude of an oscillation is the rate times the delay, so the rate falls beyond this age."""
 
 _CHUNK_SIZE = 2**16
 
 
-def compute_step(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table) -> tuple[FloatArray, float]:
+def compute_step(
+    inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table, table_factor: float
+) -> tuple[FloatArray, float]:
     """Return the shard's values of the step, and the whole step's effective number of entries.
 
     An update enters the means with its vote over its mass. They include `inputs.missing_count` zero updates.
+    `table_factor` is the learning rate of lookup tables over that of the other tensors.
     """
     batch = inputs.batch
     total_mass = max(float(sum_in_order(masses)) + inputs.missing_count, float(sum_in_order(votes)))
@@ -51,15 +59,23 @@ def compute_step(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table)
     max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.
     absolute_sums, squared_norms = batch.shard.sum_by_tensor(_measure_values, step, 2)
     factors = np.minimum(divide_or_zero(mean_norms, np.sqrt(squared_norms)), max_rescaling)
+    factors[[is_lookup_table(shape) for _, shape in batch.layout.tensor_shapes]] *= table_factor
     for tensor, values in batch.shard.list_parts(step):
         values *= np.float32(factors[tensor])
     total = sum_in_order(factors * absolute_sums)
     return step, float(divide_or_zero(total * total, sum_in_order(factors * factors * squared_norms)))
 
 
-def compute_learning_rate(elapsed_rounds: float, ages: Table) -> float:
+def compute_annealing_rounds(inputs: RuleInput) -> float:
+    """A trainer without a record count has the median count. A roster without any counts as small."""
+    counts = np.array([*inputs.record_counts.values()] or [0], np.float64)
+    record_count = float(sum_in_order(counts)) + (len(inputs.roster_trainers) - len(counts)) * compute_median(counts)
+    return min(max(record_count / RECORDS_PER_ANNEALING_ROUND, MIN_ANNEALING_ROUNDS), MAX_ANNEALING_ROUNDS)
+
+
+def compute_learning_rate(elapsed_rounds: float, ages: Table, annealing_rounds: float = MIN_ANNEALING_ROUNDS) -> float:
     """Return the number of steps per round. `ages` are the rounds since each update's work was last rebased."""
-    rate = FINAL_LEARNING_RATE + (INITIAL_LEARNING_RATE - FINAL_LEARNING_RATE) / (1 + elapsed_rounds / ANNEALING_ROUNDS)
+    rate = FINAL_LEARNING_RATE + (INITIAL_LEARNING_RATE - FINAL_LEARNING_RATE) / (1 + elapsed_rounds / annealing_rounds)
     return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
 
 

@@ -10,7 +10,7 @@ from volary.aggregation.interface import RuleInput, RuleOutput, SlicedRule
 from volary.aggregation.model_state import merge_model_state
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.rule8.filter import filter_updates
-from volary.aggregation.rule8.optimizer import compute_learning_rate, compute_step
+from volary.aggregation.rule8.optimizer import compute_annealing_rounds, compute_learning_rate, compute_step
 from volary.aggregation.step_size import compute_staleness_discounts
 
 MAX_UNDISCOUNTED_AGE = 4.0
@@ -33,10 +33,12 @@ class NormalizedRule(SlicedRule):
         weights = filtered.weights * compute_staleness_discounts(ages, MAX_UNDISCOUNTED_AGE)
         votes = weights * record_weights * masses
 
-        change, entry_count = compute_step(inputs, filtered.bounds, votes, masses)
+        rate = compute_learning_rate(filtered.elapsed_rounds, ages, compute_annealing_rounds(inputs))
+        table_rate = compute_learning_rate(filtered.elapsed_rounds, ages)
+        change, entry_count = compute_step(inputs, filtered.bounds, votes, masses, table_rate / rate)
         averaged_rounds = min(AVERAGED_SHARE * filtered.elapsed_rounds, MAX_AVERAGED_ROUNDS)
         lookahead = compute_coverage(entry_count, byte_budget) * averaged_rounds / round_share
-        average_step(inputs, change, compute_learning_rate(filtered.elapsed_rounds, ages) * round_share, lookahead)
+        average_step(inputs, change, rate * round_share, lookahead)
 
         get_state_scales, trained_scales = merge_model_state(inputs, votes, change), filtered.bounds.scales.max(axis=1)
         delta = encode_shard_delta(inputs.batch.shard, change, byte_budget)
