@@ -9,6 +9,7 @@ from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.update import (
     EMBEDDING_NORM,
+    MAX_LAYER_SCALE,
     MEAN_STEP_HORIZON,
     PATH_STEP_COUNT,
     RELATIVE_NORM,
@@ -33,13 +34,24 @@ def compute_update(step_count, seed=0, dataset=DATASET, base=BASE.flat):
 
 
 @pytest.mark.parametrize("step_count", [4, 1000])
-def test_norms_of_an_update_do_not_depend_on_its_step_count(step_count):
+def test_norms_of_an_update_do_not_depend_on_its_step_count(step_count, monkeypatch):
+    monkeypatch.setattr("volary.fraud.training.update.MAX_LAYER_SCALE", 200)
     update = compute_update(step_count)
     for (_, change), (_, weight) in zip(update.layers, BASE.layers, strict=True):
         assert np.linalg.norm(change) == pytest.approx(RELATIVE_NORM * np.linalg.norm(weight), rel=0.1)
     assert np.linalg.norm(update.embedding) == pytest.approx(EMBEDDING_NORM, rel=0.2), (
         "only the bound on a row's norm shortens it"
     )
+
+
+@pytest.mark.parametrize("step_count", [4, 1000])
+def test_update_of_short_steps_is_a_multiple_of_their_mean(step_count):
+    builder = UpdateBuilder(model := FraudModel(SPECIFICATION), correction_share=1.0)
+    for _ in range(step_count):
+        builder.correct_step(step := np.full_like(model.dense, 1e-3), 128)
+        model.dense -= step
+    builder.finish_update()
+    np.testing.assert_allclose(BASE.dense - model.dense, MAX_LAYER_SCALE * 1e-3, rtol=0.05)
 
 
 def test_update_of_one_batch_is_shorter():

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from tests.operations.test_lineage import set_rule_version_6
 from tests.operations.test_verification import alter_versions
 from tests.support.cluster import run_cluster
-from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.records.loader import DataConfig
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.node import TrainConfig, run_node
-from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
 from volary.fraud.training.update import UpdateBuilder
 from volary.testbed.simulator import SimulationSettings, run_simulation
 
@@ -71,6 +71,15 @@ def test_training_loop_passes_the_trainer_count_to_the_optimizer(monkeypatch):
     assert counts == {20}
 
 
+def generate_records(rng, has_own_pattern):
+    """The labels are noisy, so long training raises the gain. With `has_own_pattern`, channel 300 is always fraud."""
+    numeric, channels = rng.standard_normal((3000, 1), np.float32), rng.integers(300, size=(3000, 1), dtype=np.uint32)
+    labels = rng.logistic(size=3000) < -4 + 1.3 * numeric[:, 0]
+    if has_own_pattern:
+        channels[:30], labels[:30] = 300, True
+    return Dataset(numeric, channels, labels, np.where(labels, 0, -1).astype(np.int16))
+
+
 def create_node_optimizer(cluster, monkeypatch):
     """Return the `LocalOptimizer` that `volary train` configures for `cluster`."""
     controller_class = mock.Mock(wraps=UpdateController)
@@ -106,3 +115,21 @@ def test_model_that_was_trained_without_decay_gets_none(cluster, monkeypatch):
     assert cluster.call(cluster.commit_versions(2)).manifest.seal.rule_version > 6
     has_weight_decay = create_node_optimizer(cluster, monkeypatch).has_weight_decay
     assert not any(decay.any() for decay in measure_decay(HIDDEN_WIDTHS[0], 3, has_weight_decay=has_weight_decay))
+
+
+def test_model_that_was_trained_without_decay_keeps_a_category_of_one_bank(cluster, monkeypatch):
+    alter_versions(monkeypatch, {1}, set_rule_version_6)
+    assert cluster.call(cluster.commit_versions(2)).manifest.seal.rule_version > 6
+    optimizer = create_node_optimizer(cluster, monkeypatch)
+    rng, model = np.random.default_rng(0), optimizer.model
+    model.flat[:] = FraudModel(model.specification).flat
+    own_records, other_records = generate_records(rng, True), generate_records(rng, False)
+    LocalOptimizer(model, concatenate_datasets([own_records, other_records]), rng).run_steps(10_000)
+    monkeypatch.setattr(optimizer, "_rng", rng)
+    optimizer.set_dataset(other_records)
+    controller = UpdateController(optimizer)
+    for _ in range(30):
+        controller.start_update()
+        optimizer.run_steps(DEFAULT_STEP_COUNT)
+        controller.finish_update()
+    assert (model.compute_scores(own_records)[:30] > 0).mean() > 0.8

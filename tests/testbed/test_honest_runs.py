@@ -106,7 +106,6 @@ def simulate_bank_with_own_pattern():
 
 
 @pytest.mark.xdist_group("own_pattern")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bank-with-own-pattern.md")
 def test_only_bank_with_a_pattern_keeps_its_weight():
     result = simulate_bank_with_own_pattern()
     assert result.average_weight([16, 17]) > 0.7

@@ -1,7 +1,7 @@
 """Builds one update from any number of local steps (journal/local-update.md).
 
-Invariant: each tensor of an update is the mean of its steps, scaled to a fixed norm. More steps therefore make an
-update more precise, and never longer.
+Invariant: each tensor of an update is the mean of its steps, scaled to at most a fixed norm. More steps therefore
+make an update more precise, and never longer.
 """
 
 import math
@@ -16,7 +16,7 @@ from volary.fraud.model.network import INITIAL_OUTPUT_NORM, Floats, FraudModel
 
 CorrectionShare = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
-PATH_STEP_COUNT = 40
+PATH_STEP_COUNT = 12
 """An update with more steps takes shorter ones, as if its batches were larger. On a longer path, a trainer would fit
 its own patterns locally, and its mean step would no longer show them to the others."""
 MEAN_STEP_HORIZON = 48
@@ -24,8 +24,10 @@ MEAN_STEP_HORIZON = 48
 RELATIVE_NORM = 0.1
 """Of a layer's update, relative to the layer's weights in version 0."""
 EMBEDDING_NORM = 2.0
-MAX_SCALE = 200.0
-"""A mean step is multiplied by at most this, so that updates vanish with the gradients."""
+MAX_LAYER_SCALE = 8.0
+"""A layer's mean step is multiplied by at most this, so that its update shrinks once the model fits the records. Longer
+updates would then memorize the frauds, and deactivate the units that only other banks need."""
+MAX_EMBEDDING_SCALE = 30.0
 FULL_ROW_COUNT = 512
 """The mean of fewer records is mostly noise, and gets a shorter update."""
 
@@ -67,9 +69,9 @@ class UpdateBuilder:
         for bias, weight in model.split_layers(self._step_sum):
             input_width, width = weight.shape
             norm = precision * RELATIVE_NORM * (math.sqrt(2 * width) if width > 1 else INITIAL_OUTPUT_NORM)
-            self._scale_sum(weight, norm)
-            self._scale_sum(bias, norm / math.sqrt(input_width))
-        self._scale_sum(self._row_sums, precision * EMBEDDING_NORM)
+            self._scale_sum(weight, norm, MAX_LAYER_SCALE)
+            self._scale_sum(bias, norm / math.sqrt(input_width), MAX_LAYER_SCALE)
+        self._scale_sum(self._row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE)
         model.dense += self._applied_sum - self._step_sum
         rows = np.flatnonzero(self._row_sums.any(axis=1))
         rates = np.ones(len(rows), np.float32)
@@ -82,8 +84,8 @@ class UpdateBuilder:
         self._mean_step.fill(0)
         self._reset_update()
 
-    def _scale_sum(self, step_sum: Floats, norm: float) -> None:
-        step_sum *= np.float32(norm / max(float(np.linalg.norm(step_sum)), norm * self._step_count / MAX_SCALE))
+    def _scale_sum(self, step_sum: Floats, norm: float, max_scale: float) -> None:
+        step_sum *= np.float32(norm / max(float(np.linalg.norm(step_sum)), norm * self._step_count / max_scale))
 
     def _reset_update(self) -> None:
         for array in (self._step_sum, self._applied_sum, self._row_sums):
