@@ -1,27 +1,50 @@
 import time
 
+import numpy as np
 import pytest
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer
-from volary.trainer.submit_interval import SubmitTimer, compute_submit_interval
+from volary.trainer.submit_interval import SubmitTimer
 
 pytestmark = pytest.mark.integration
 
 
+def start_timer(trainer_count, payload_size, min_seconds=5):
+    timer = SubmitTimer(min_seconds, first_share=1)
+    timer.record_start(0, trainer_count, payload_size)
+    return timer
+
+
 @pytest.mark.parametrize(
-    ("trainer_count", "payload_size", "upload_seconds", "expected_seconds"),
+    ("trainer_count", "payload_size", "upload_seconds", "expected_seconds", "is_reduced"),
     [
-        (100, 24_000, 0.1, 5),
-        (1200, 24_000, 0.1, 9.6),
-        (5000, 24_000, 0.1, 20),
-        (10, 1_100_000, 0.1, 20),
-        (10, 0, 8, 32),
+        (100, 24_000, 0.1, 5, False),
+        (1200, 24_000, 0.1, 9.6, False),
+        (5000, 24_000, 0.1, 20, False),
+        (10, 330_000, 0.1, 6, False),
+        (1200, 1_100_000, 0.1, 10, True),
+        (5000, 1_100_000, 0.1, 20, False),
+        (10, 300_000, 8, 16, True),
     ],
-    ids=["small", "large_roster", "largest_roster", "large_model", "slow_link"],
+    ids=["small", "large_roster", "largest_roster", "medium_model", "large_model", "largest_of_both", "slow_link"],
 )
-def test_interval_respects_each_budget(trainer_count, payload_size, upload_seconds, expected_seconds):
-    assert compute_submit_interval(5, trainer_count, payload_size, upload_seconds) == pytest.approx(expected_seconds)
+def test_updates_respect_each_budget(trainer_count, payload_size, upload_seconds, expected_seconds, is_reduced):
+    timer = start_timer(trainer_count, payload_size)
+    assert timer.get_due_time(upload_seconds) == pytest.approx(expected_seconds)
+    assert timer.is_update_reduced(expected_seconds, upload_seconds) == is_reduced
+
+
+def test_late_update_is_full_and_the_next_is_reduced_again():
+    timer = start_timer(10, 1_100_000)
+    assert not timer.is_update_reduced(20, 0)
+    timer.record_update(20, 10, 1_100_000)
+    assert timer.get_due_time(0) == 30
+    assert timer.is_update_reduced(30, 0)
+
+
+def test_long_configured_interval_keeps_early_updates_full():
+    assert not start_timer(10, 1_100_000, min_seconds=60).is_update_reduced(1, 0)
 
 
 def test_timer_starts_with_the_work_and_shifts_only_the_first_update():
@@ -31,6 +54,20 @@ def test_timer_starts_with_the_work_and_shifts_only_the_first_update():
     assert timer.get_due_time(0) == 105
     timer.record_update(107, 4, 1000)
     assert timer.get_due_time(0) == 117
+
+
+def test_early_update_over_a_limited_link_has_half_of_the_entries(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.trainer.submit_interval.TRAINER_BYTES_PER_SECOND", 1)
+    tensors = {"weight": np.zeros(1_000_000, np.float32)}
+    with (
+        run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors) as cluster,
+        RecordedTrainer(cluster, min_submit_interval_seconds=5.0) as trainer,
+    ):
+        trainer.synchronize()
+        trainer.flat += np.random.default_rng(0).standard_normal(len(trainer.flat), np.float32)
+        trainer.submit()
+        trainer.flush(120)
+        assert np.count_nonzero(trainer.flat) == 7500
 
 
 def test_should_submit_is_true_after_the_interval_without_a_request_of_the_store(tmp_path, monkeypatch):

@@ -16,7 +16,7 @@ from volary.trainer.base import UnmergedPayload, WaitCancelledError
 from volary.trainer.session import Session
 from volary.trainer.starvation import select_density
 from volary.trainer.state import create_update
-from volary.trainer.submit_interval import FIRST_SHARE_RANGE, SubmitTimer
+from volary.trainer.submit_interval import FIRST_SHARE_RANGE, REDUCED_DENSITY, SubmitTimer
 from volary.trainer.work_state import StoreStatus
 
 _STOP_CHECK_SECONDS = 1.0
@@ -62,18 +62,19 @@ class SessionConnection:
 
     def get_last_status(self) -> StoreStatus:
         shared = self._shared
-        head = shared.head
+        head, now = shared.head, time.monotonic()
+        is_reduced = self._timer.is_update_reduced(now, shared.upload_seconds)
         return StoreStatus(
             head.head.version,
             head.response.parameters.max_staleness,
             head.response.is_starving and shared.is_work_requested,
             shared.last_outcome,
             rollback_version=head.response.rollback_version,
-            density=select_density(head.response.is_starving, shared.upload_seconds),
+            density=REDUCED_DENSITY if is_reduced else select_density(head.response.is_starving, shared.upload_seconds),
             is_outdated="poll" in shared.outages,
             upload_version_count=min(shared.upload_version_counts),
             conflict_count=shared.conflict_count,
-            is_update_due=time.monotonic() >= self._timer.get_due_time(shared.upload_seconds),
+            is_update_due=now >= self._timer.get_due_time(shared.upload_seconds),
         )
 
     @contextlib.contextmanager

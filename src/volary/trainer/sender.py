@@ -15,8 +15,9 @@ from volary.protocol.update import compute_update_id
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
-from volary.trainer.starvation import REDUCED_DENSITY, SLOW_UPLOAD_SECONDS
+from volary.trainer.starvation import SLOW_UPLOAD_SECONDS
 from volary.trainer.state import Update
+from volary.trainer.submit_interval import REDUCED_DENSITY
 
 LARGE_UPDATE_SIZE = 2**18
 """Smaller updates cross the slowest link within a second."""

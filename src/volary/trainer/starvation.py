@@ -11,6 +11,7 @@ from volary.codec.sparse import DEFAULT_DENSITY
 from volary.protocol.roster import Role
 from volary.retry import SYSTEM_RANDOM
 from volary.trainer.shared import SharedState
+from volary.trainer.submit_interval import REDUCED_DENSITY
 
 MAX_DELAY_SECONDS = 16.0
 SLOW_UPLOAD_SECONDS = 3.0
@@ -18,7 +19,6 @@ SLOW_UPLOAD_SECONDS = 3.0
 
 A lower value would also match the uploads of a burst at the store, whose trainers would then cause the next burst.
 """
-REDUCED_DENSITY = DEFAULT_DENSITY / 2
 _MIN_FILL_SECONDS = 3.0
 _MAX_UPDATES_PER_SECOND = 70
 """The buffer fills no faster if every trainer of the roster is up. At 1 Gbit/s replicas accept about 100 of 1 MB."""

@@ -1,10 +1,12 @@
-"""How often `should_submit()` asks for an update (journal/submit-interval.md).
+"""How often `should_submit()` asks for an update, and how large that is (journal/submit-interval.md).
 
 Training is limited by the number of sequential steps, not by the records in each, so updates are as frequent as the
 store and the links allow.
 """
 
 import math
+
+from volary.codec.sparse import DEFAULT_DENSITY
 
 FIRST_SHARE_RANGE = (0.5, 1.5)
 MIN_INTERVAL_SECONDS = 5.0
@@ -16,30 +18,49 @@ UPDATES_PER_SECOND = 125
 TRAINER_BYTES_PER_SECOND = 55_000
 INTERVAL_PER_UPLOAD = 4
 """Trainers that share a link lengthen each other's uploads, and so their own intervals, before they saturate it."""
-
-
-def compute_submit_interval(min_seconds: float, trainer_count: int, payload_size: int, upload_seconds: float) -> float:
-    """`payload_size` and `upload_seconds` are those of the trainer's last update."""
-    roster_seconds = min(trainer_count / UPDATES_PER_SECOND, DESIGN_INTERVAL_SECONDS)
-    payload_seconds = payload_size / TRAINER_BYTES_PER_SECOND
-    return max(min_seconds, roster_seconds, payload_seconds, INTERVAL_PER_UPLOAD * upload_seconds)
+REDUCED_SHARE = 0.5
+"""Of a full update's entries. Twice as many updates of this size teach more than full ones, with the same bytes."""
+REDUCED_DENSITY = DEFAULT_DENSITY * REDUCED_SHARE
+_MAX_REDUCED_INTERVAL_SHARE = 0.75
+"""Of the interval of full updates. If the roster or the configuration allows no shorter one, updates stay full."""
 
 
 class SubmitTimer:
-    """`first_share` of the interval passes before the first update, so that trainers that start together spread out."""
+    """`first_share` of the interval passes before the first update, so that trainers that start together spread out.
+
+    Each `upload_seconds` is the duration of the last upload, scaled to a full update.
+    """
 
     def __init__(self, min_seconds: float, first_share: float) -> None:
         self._min_seconds, self._share = min_seconds, first_share
-        self._start_time, self._trainer_count, self._payload_size = math.inf, 0, 0
+        self._start_time, self._trainer_count, self._payload_size, self._full_size = math.inf, 0, 0, 0
 
     def record_start(self, now: float, trainer_count: int, payload_size: int) -> None:
         """The first work begins. `payload_size` is that of a full update."""
-        self._start_time, self._trainer_count, self._payload_size = now, trainer_count, payload_size
+        self._start_time, self._trainer_count = now, trainer_count
+        self._payload_size = self._full_size = payload_size
 
     def record_update(self, now: float, trainer_count: int, payload_size: int) -> None:
-        self.record_start(now, trainer_count, payload_size)
-        self._share = 1.0
+        self._start_time, self._trainer_count, self._payload_size, self._share = now, trainer_count, payload_size, 1.0
 
     def get_due_time(self, upload_seconds: float) -> float:
-        interval = compute_submit_interval(self._min_seconds, self._trainer_count, self._payload_size, upload_seconds)
+        size_share = REDUCED_SHARE if self._can_reduce(upload_seconds) else 1.0
+        payload_size = min(self._payload_size, size_share * self._full_size)
+        interval = max(self._get_min_interval(), _compute_link_interval(payload_size, size_share * upload_seconds))
         return self._start_time + self._share * interval
+
+    def is_update_reduced(self, now: float, upload_seconds: float) -> bool:
+        """Return whether an update at `now` has REDUCED_DENSITY. After the interval of full updates, none has."""
+        is_early = now < self._start_time + _compute_link_interval(self._full_size, upload_seconds)
+        return is_early and self._can_reduce(upload_seconds)
+
+    def _get_min_interval(self) -> float:
+        return max(self._min_seconds, min(self._trainer_count / UPDATES_PER_SECOND, DESIGN_INTERVAL_SECONDS))
+
+    def _can_reduce(self, upload_seconds: float) -> bool:
+        full_interval = _compute_link_interval(self._full_size, upload_seconds)
+        return max(self._get_min_interval(), MIN_INTERVAL_SECONDS) < _MAX_REDUCED_INTERVAL_SHARE * full_interval
+
+
+def _compute_link_interval(payload_size: float, upload_seconds: float) -> float:
+    return max(payload_size / TRAINER_BYTES_PER_SECOND, INTERVAL_PER_UPLOAD * upload_seconds)

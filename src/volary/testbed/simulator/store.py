@@ -24,7 +24,7 @@ from volary.testbed.simulator.clock import VirtualClock, VirtualCondition
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.sender import RESTORED_REJECTIONS
 from volary.trainer.starvation import compute_max_delay
-from volary.trainer.submit_interval import FIRST_SHARE_RANGE, SubmitTimer
+from volary.trainer.submit_interval import FIRST_SHARE_RANGE, REDUCED_SHARE, SubmitTimer
 from volary.trainer.work_state import StoreStatus
 
 POLL_SECONDS = 0.1
@@ -63,7 +63,8 @@ class Connection:
     def send_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         self.sequence, self.has_pending_update = self.sequence + 1, True
         entry = BufferEntry(f"{self.trainer_id}-{self.sequence}", self.trainer_id, base_version)
-        self.store.receive_update(BufferedUpdate(entry, payload, rebased_version), self.transfer_seconds)
+        size_share = REDUCED_SHARE if self.timer.is_update_reduced(self.store.clock.now, self.transfer_seconds) else 1
+        self.store.receive_update(BufferedUpdate(entry, payload, rebased_version), size_share * self.transfer_seconds)
         self.timer.record_update(self.store.clock.now, self.store.trainer_count, len(payload))
         self.schedule_update()
         return entry.update_id
