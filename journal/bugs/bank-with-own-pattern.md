@@ -24,3 +24,4 @@ That run had no weight decay. On two seeds that were not used for tuning, the fi
 `test_pattern_of_one_bank_is_learned_in_40_rounds`, which is expected to fail.
 
 **Rule version 8.** Opposition in the first rounds no longer suspends for 50 rounds, and the pattern is learned. The [alignment limit](../conflict-penalty.md#alignment) leaves that bank 58% of its weight, so `test_only_bank_with_a_pattern_keeps_its_weight` is expected to fail.
+It passes since [updates shrink with their gradients](../local-update.md#vanishing-gradients).
