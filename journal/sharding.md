@@ -1,6 +1,6 @@
 # Sharding the payloads and the step
 
-**State: a design. Nothing here is built, and every figure is computed unless it says "measured".**
+**State: three copies by range are built. Every figure is computed unless it says "measured".**
 
 ## Problem
 The goal is 250 updates/s from 5,000 trainers at 50M parameters, with two nodes down. An update has 1.11 MB, so 278 MB/s
@@ -68,4 +68,7 @@ With three replicas or the embedded store, every replica holds every slice, and 
 4. Heads once per bank, admission before the upload, and no scan of the roster per update.
 5. Signed checkpoints and archived segments.
 
-Only separate machines can say whether 12 links reach 70% of their roofline with 60 ms round trips while two nodes fail.
+## The question for separate machines
+One machine gives the share of scaled links, but not the processor load at full size, nor real round trips on 20 links.
+Do 12 nodes at 1 Gbps and 60 ms merge 250 updates/s from 5,000 trainers while two others fail, and do 12 carry 1.7 times
+as much as 6? That needs 5 replicas, 14 storage nodes, and enough generators for 5,000 clients.

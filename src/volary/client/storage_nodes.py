@@ -29,17 +29,21 @@ logger = logging.getLogger(__name__)
 class StorageEndpoints:
     def __init__(self) -> None:
         self.fingerprints: frozenset[str] = frozenset()
-        self._nodes = ReplicaSet(())
+        self.nodes = ReplicaSet(())
         self._bypass_seconds = self._bypass_end = 0.0
 
     @property
     def is_listed(self) -> bool:
         """Whether the roster has enough storage nodes to use them."""
-        return bool(self._nodes.urls)
+        return bool(self.nodes.urls)
+
+    @property
+    def is_used(self) -> bool:
+        return self.is_listed and time.monotonic() >= self._bypass_end
 
     def apply_roster(self, roster: Roster) -> None:
         nodes = roster.select_members(Role.STORAGE).values()
-        self._nodes.replace_urls([str(node.url) for node in nodes] if len(nodes) >= COPY_COUNT else ())
+        self.nodes.replace_urls([str(node.url) for node in nodes] if len(nodes) >= COPY_COUNT else ())
         self.fingerprints = frozenset(fingerprint for node in nodes for fingerprint in node.fingerprints)
 
     async def call_any(
@@ -55,10 +59,10 @@ class StorageEndpoints:
         """
         deadline = time.monotonic() + timeout
         for rotation in itertools.count():
-            if not self.is_listed or time.monotonic() < self._bypass_end:
+            if not self.is_used:
                 break
             try:
-                result = await self._nodes.call_any(
+                result = await self.nodes.call_any(
                     attempt, min(timeout, _TIMEOUT_SECONDS), get_progress, is_urgent=is_urgent, rotation=rotation
                 )
             except (RefusalError, IntegrityError):

@@ -120,6 +120,7 @@ class StoreClient:
         self._witnessed_failure_count = -1
         self._payload_indices = itertools.count()
         self._upload_path: UploadPath | None = None
+        self._storage_upload_path: UploadPath | None = None
         self.encode_report: Callable[[], str] = str
         """Returns the `HeadQuery.report` of each poll."""
         self._signer = Signer(config.credentials)
@@ -156,13 +157,17 @@ class StoreClient:
 
     async def maintain_upload_path(self) -> NoReturn:
         """Until cancelled, keep a connection ready for `submit_update`. It saves round trips with large updates."""
-        transport = self._create_transport()
+        transport, storage_transport = self._create_transport(), self._create_transport(STORAGE_DNS_NAME)
         self._upload_path = UploadPath(transport, self.replicas)
+        self._storage_upload_path = UploadPath(storage_transport, self.storage.nodes)
         try:
-            await self._upload_path.maintain_connection()
+            while True:
+                await self._upload_path.maintain_connection(lambda: not self.storage.is_used)
+                await self._storage_upload_path.maintain_connection(lambda: self.storage.is_used)
         finally:
-            self._upload_path = None
+            self._upload_path = self._storage_upload_path = None
             await transport.aclose()
+            await storage_transport.aclose()
 
     def set_slow_link(self, is_slow: bool) -> None:
         """For a trainer. Other clients send no probes, which would add to the load of an overloaded store."""
@@ -204,7 +209,8 @@ class StoreClient:
             )
             if is_storage:
                 request.server_fingerprints = self.storage.fingerprints
-                return await self._storage_transport.send_request(url, request, stall_timeout)
+                sender = self._storage_upload_path or self._storage_transport
+                return await sender.send_request(url, request, stall_timeout)
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float, is_storage: bool = False) -> Acknowledgement:

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
-from typing import NoReturn
+from collections.abc import Callable
 
 from volary.client.failover import ReplicaSet
 from volary.client.transport import Request, Transport
@@ -37,9 +37,9 @@ class UploadPath:
             self._active_count -= 1
             self._use_time = time.monotonic()
 
-    async def maintain_connection(self) -> NoReturn:
+    async def maintain_connection(self, is_needed: Callable[[], bool]) -> None:
         warm_url = None
-        while True:
+        while is_needed():
             if not self._active_count:
                 with contextlib.suppress(VolaryError):
                     if (url := self._replicas.rank_endpoints(is_urgent=True)[0].url) != warm_url:
