@@ -6,7 +6,7 @@
 /* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two rows with norms below 2^15 fits
  * in 32 bits. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
 #define MAX_SKETCH_NORM (INT16_MAX - 129)
-enum { MAX_PREFETCH_SIZE = 2048, CHUNK_SIZE = 256 /* terms that stay in the L1 cache */ };
+enum { PREFETCH_BLOCK_COUNT = 2, MAX_PREFETCH_SIZE = 2048, CHUNK_SIZE = 256 /* terms that stay in the L1 cache */ };
 
 INLINE uint64_t pack_pair(int32_t low, int32_t high) { return (uint64_t)(int64_t)low + ((uint64_t)high << 32); }
 INLINE int32_t get_low(uint64_t pair) { return (int32_t)pair; }
@@ -48,6 +48,13 @@ INLINE void prefetch_block(Batch batch, size_t update, size_t block_index, size_
     size_t position = batch.positions[update * batch.block_count + block_index];
     for (size_t stop = MIN(position + size, payload.size); position && position < stop; position += CACHE_LINE_SIZE)
         __builtin_prefetch(payload.data + position);
+}
+
+/* A slice's blocks are not adjacent in a whole payload. Those that follow `block` probably have a similar size. */
+INLINE void prefetch_successor(Batch batch, size_t update, size_t block_index, const Block *block) {
+    size_t size = MIN((size_t)(block->end - block->prefixes) + 2 * CACHE_LINE_SIZE, MAX_PREFETCH_SIZE);
+    size_t successor = block_index + PREFETCH_BLOCK_COUNT;
+    prefetch_block(batch, update + successor / batch.block_count, successor % batch.block_count, size);
 }
 
 /* Sums are exact in units of 2^-20 of the ceiling's power of two; blocks are then added in index order. */
@@ -116,6 +123,7 @@ DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *stat
         for (size_t index = 0; index < batch.block_count && is_valid[update]; index++) {
             Block block;
             if (!find_block(batch, update, index, &block)) continue;
+            prefetch_successor(batch, update, index, &block);
             is_valid[update] = decode_entries(&block, &workspace->entries) == STATUS_OK;
             Statistics *row = statistics + update * batch.tensor_count;
             if (is_valid[update])
@@ -201,6 +209,7 @@ INLINE void sketch_update(Batch batch, size_t update, Workspace *workspace, cons
         const Transform *transform = get_transform(batch, transforms, update, index);
         Block block;
         if (!find_block(batch, update, index, &block)) continue;
+        prefetch_successor(batch, update, index, &block);
         uint32_t ceiling = get_ceiling(&block, transform), *sums = workspace->sketch_sums;
         if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
         for (size_t i = 0; i < sketches->count; sums += sketches->hashes[i++].width)
