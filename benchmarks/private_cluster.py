@@ -1,6 +1,6 @@
 """A test bed model whose honest trainers are differentially private, for promises 4 and 5 on real processes.
 
-    volary testbed run benchmarks/private_cluster.toml --attack sign_flip
+    PYTHONPATH=. volary testbed run benchmarks/private_cluster.toml --attack sign_flip
 
 It uses the product's ledger, clipping and noise. A trainer's few generated records stand for FRAUD_COUNT frauds, so the
 ratio of signal to noise is that of a real trainer, though the stated epsilon does not hold for the generated records.

@@ -29,8 +29,10 @@ Highest and final AUPRC without attackers, from single simulations:
 **Failed attempt.** The full rate for the output layer, which an [ablation](../server-optimizer.md#leave-one-out-ablation) had suggested, changed
 four runs by -1.1 to +0.8 and left their decline.
 
-**What remains.** If most banks have only a few dozen frauds, the decline is still 4 to 7 points. It was 3 to 4 with the first design of the decay, which the table shows. A stronger decay underfits large
+**The tiny banks.** Their decline fell below 1 point in its test once updates [omitted the categories with few frauds](../category-support.md), whose rows had memorized them.
+
+**Before that,** if most banks had only a few dozen frauds, the decline was still 4 to 7 points. It was 3 to 4 with the first design of the decay, which the table shows. A stronger decay underfits large
 consortia. Other models need their own regularization: 12 trainers of `mlp` fell from 47.7 to 41.8 before these changes, which do not affect its dense layers.
 
 **Tests.** In `tests/testbed/test_honest_runs.py`, `test_small_consortium_does_not_get_worse_with_time`, and
-`test_consortium_of_mostly_tiny_banks_does_not_get_worse_with_time`, which is expected to fail.
+`test_consortium_of_mostly_tiny_banks_does_not_get_worse_with_time`.

@@ -96,7 +96,7 @@ def test_gradients_match_finite_differences(format_version):
     gradient = np.zeros_like(model.flat)
     (batch,) = optimizer.sampler.draw_batches(model, 1)
     batch.is_visible[::3, 0] = False
-    features, rows, is_visible, labels, logit_offsets = batch
+    features, rows, is_visible, labels, logit_offsets, *_ = batch
     layers = model.split_layers(gradient[model.embedding.size :])
     input_gradient = optimizer.compute_gradients(batch, layers).reshape(*rows.shape, -1)
     np.add.at(FraudModel(model.specification, gradient).embedding, rows[is_visible], input_gradient[is_visible])

@@ -11,7 +11,7 @@ from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.private import gradient, training
 from volary.fraud.training.private.gradient import sum_clipped_gradients
-from volary.privacy.budget import Ledger
+from volary.privacy.budget import Claim, Ledger
 
 SCHEMA = FeatureSchema(numeric_columns=("amount", "age"), categorical_columns=("merchant", "country", "device"))
 SPECIFICATION = design_model(SCHEMA, 9000)
@@ -58,13 +58,13 @@ def test_record_adds_the_gradient_of_its_score(format_version):
     assert ratios[0] < 0
 
 
-def measure_separation(policy):
+def measure_separation(policy, step_rate):
     """Return the distance of an optimal attacker's scores with and without a canary, in standard deviations.
 
     The attacker knows all other records, and reads each noisy sum. The ledger is lost halfway through the lifetime.
     """
     model, others, canary = FraudModel(SPECIFICATION), create_records(6), create_records(1, 5, 1000)
-    direction, known_sum = (sum_clipped_gradients(model, records, RATE) for records in (canary, others))
+    direction, sampling = sum_clipped_gradients(model, canary, RATE), gradient.PrivateSampling(step_rate=step_rate)
     assert np.linalg.norm(direction) > 0.99, "the canary is a worst case"
     claims, ledger = [], Ledger(policy)
     for now in (20, 50, 99, 150):
@@ -72,8 +72,8 @@ def measure_separation(policy):
         claims += [claim] * bool(claim.select_records(np.zeros(1))[0])
 
     def compute_score(records):
-        sums = (claim.share * (training.compute_noisy_sum(model, records, RATE, claim) - known_sum) for claim in claims)
-        return direction @ sum(sums)
+        sums = (training.compute_noisy_sum(model, records, sampling, claim) for claim in claims)
+        return direction @ sum(claim.share * total for claim, total in zip(claims, sums, strict=True))
 
     absent, present = (
         np.array([compute_score(records) for _ in range(TRIAL_COUNT)])
@@ -82,15 +82,29 @@ def measure_separation(policy):
     return (present.mean() - absent.mean()) / np.sqrt((present.var() + absent.var()) / 2)
 
 
-def compute_epsilon_bounds(policy):
+def compute_epsilon_bounds(policy, step_rate=1.0):
     """Return the range of epsilon within three standard errors."""
-    separations = measure_separation(policy) + np.array([-3, 3]) * np.sqrt(2 / TRIAL_COUNT)
+    separations = measure_separation(policy, step_rate) + np.array([-3, 3]) * np.sqrt(2 / TRIAL_COUNT)
     return [dp_accounting.get_epsilon_gaussian(1 / separation, policy.delta) for separation in separations]
 
 
 def test_canary_audit_agrees_with_the_policy(seeded_noise):
     lower, upper = compute_epsilon_bounds(create_policy(0, 100))
     assert 1 < lower < 3 < upper
+
+
+def test_canary_audit_of_sampled_steps_stays_within_the_policy(seeded_noise):
+    assert compute_epsilon_bounds(create_policy(0, 100), step_rate=0.5)[0] < 3
+
+
+def test_sampled_step_reads_its_share_of_the_records(seeded_noise):
+    model, records = FraudModel(SPECIFICATION), create_records(20_000)
+    claim, sampling = Claim(create_policy(0, 100), 0, 100), gradient.PrivateSampling(step_rate=0.25)
+    expected, total = (
+        sum_clipped_gradients(model, records, RATE),
+        training.compute_noisy_sum(model, records, sampling, claim),
+    )
+    assert total @ expected / (expected @ expected) == pytest.approx(0.25, rel=0.05)
 
 
 def test_canary_audit_detects_half_of_the_noise(seeded_noise, monkeypatch):

@@ -6,9 +6,8 @@ import torch
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
-from volary.privacy.support import MIN_FRAUD_COUNT
 from volary.trainer.pytorch import TorchTrainer, mark_private, read_shared_tensors
-from volary.trainer.torch_embeddings import EmbeddingGuard
+from volary.trainer.torch_embeddings import MIN_FRAUD_COUNT, EmbeddingGuard
 
 COMMON, COMPROMISED, FEW_FRAUDS, RARE = range(4)
 

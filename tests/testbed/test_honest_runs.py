@@ -75,7 +75,6 @@ def simulate_banks(datasets, test, **fields):
     return run_simulation(settings, workload=workload)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/small-consortia-decline.md")
 def test_consortium_of_mostly_tiny_banks_does_not_get_worse_with_time():
     rng = np.random.default_rng(0)
     datasets = [generate_noisy_records(rng, row_count) for row_count in [100_000] * 2 + [1000] * 5]

@@ -1,15 +1,16 @@
 """Selects the categories whose embedding rows an update may have (journal/category-support.md).
 
-Invariant: a category is supported if it has MIN_FRAUD_COUNT distinct frauds at the trainer, or is frequent among the
+Invariant: a category is supported if it has enough distinct frauds at the trainer, or is frequent among the
 legitimate records. The row of any other category is absent from the updates, whether it had no fraud or a few.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-MIN_FRAUD_COUNT = 5
+FRAUD_COUNT_RANGE = (5, 10)
+"""A category needs FREQUENT_SHARE of the trainer's frauds, within this. A small trainer would otherwise teach none."""
 FREQUENT_SHARE = 0.01
-"""A category is frequent at this share of the legitimate records, or where MIN_FRAUD_COUNT frauds are expected."""
+"""A category is frequent at this share of the legitimate records, or where enough frauds are expected."""
 
 
 def find_supported_entries(
@@ -17,11 +18,12 @@ def find_supported_entries(
 ) -> NDArray[np.bool_]:
     """Return a mask shaped like `categories`, which is indexed [record, column]."""
     mask, is_legitimate = np.empty(categories.shape, np.bool_), ~labels
-    share = min(FREQUENT_SHARE, MIN_FRAUD_COUNT / max(1, len(distinct_fraud_rows)))
-    frequent_count = max(MIN_FRAUD_COUNT, share * int(is_legitimate.sum()))
+    min_count = int(np.clip(FREQUENT_SHARE * len(distinct_fraud_rows), *FRAUD_COUNT_RANGE))
+    share = min(FREQUENT_SHARE, min_count / max(1, len(distinct_fraud_rows)))
+    frequent_count = max(min_count, share * int(is_legitimate.sum()))
     for index, column in enumerate(categories.T):
         values, inverse = np.unique(column, return_inverse=True)
-        is_supported = np.bincount(inverse[distinct_fraud_rows], minlength=len(values)) >= MIN_FRAUD_COUNT
+        is_supported = np.bincount(inverse[distinct_fraud_rows], minlength=len(values)) >= min_count
         is_supported |= np.bincount(inverse[is_legitimate], minlength=len(values)) >= frequent_count
         mask[:, index] = is_supported.take(inverse)
     return mask

@@ -11,11 +11,12 @@ from typing import Any
 
 import torch
 
-from volary.privacy import support
+from volary.privacy.support import FREQUENT_SHARE
 from volary.trainer.torch_modules import find_tensors
 
 logger = logging.getLogger(__name__)
 
+MIN_FRAUD_COUNT = 5
 _MIN_LEGITIMATE_COUNT = 100
 _BUCKET_COUNT = 31
 """A fraud marks one bucket of its rows, so repeated draws of it count once. The next bucket takes all other records."""
@@ -27,7 +28,7 @@ class _SupportHook:
         """Of the current batch's records."""
         self.has_unmatched_input = False
         self._marks = torch.zeros(
-            (layer.num_embeddings, _BUCKET_COUNT + 1), dtype=torch.bool, device=layer.weight.device
+            (layer.num_embeddings, _BUCKET_COUNT + 1), dtype=torch.uint8, device=layer.weight.device
         )
         self._legitimate_counts = self._marks.new_zeros(layer.num_embeddings, dtype=torch.int64)
         self._legitimate_total = self._marks.new_zeros((), dtype=torch.int64)
@@ -38,15 +39,15 @@ class _SupportHook:
         if not arguments or arguments[0].shape[:1] != self.buckets.shape or output.device != self._marks.device:
             self.has_unmatched_input = True
             return output
-        rows, buckets = arguments[0].long(), self.buckets.to(output.device)
-        self._legitimate_total += (buckets == _BUCKET_COUNT).sum()
-        buckets = buckets.view(-1, *[1] * (rows.ndim - 1)).expand_as(rows).flatten()
-        rows = rows.flatten()
-        self._marks[rows, buckets] = True
-        self._legitimate_counts.index_add_(0, rows, (buckets == _BUCKET_COUNT).long())
-        min_count = (support.FREQUENT_SHARE * self._legitimate_total).clamp(min=_MIN_LEGITIMATE_COUNT)
-        is_supported = self._marks.index_select(0, rows)[:, :-1].sum(1) >= support.MIN_FRAUD_COUNT
-        is_supported |= self._legitimate_counts.index_select(0, rows) >= min_count
+        rows, buckets = arguments[0].long().unsqueeze(-1).flatten(1), self.buckets.to(output.device).unsqueeze(1)
+        is_legitimate = (buckets == _BUCKET_COUNT).long()
+        self._legitimate_total += is_legitimate.sum()
+        self._legitimate_counts.scatter_add_(0, rows.flatten(), is_legitimate.expand_as(rows).flatten())
+        self._marks.view(-1).index_fill_(0, (rows * (_BUCKET_COUNT + 1) + buckets).flatten(), 1)
+        min_count = (FREQUENT_SHARE * self._legitimate_total).clamp(min=_MIN_LEGITIMATE_COUNT)
+        marks = self._marks.index_select(0, rows.flatten())
+        is_supported = marks.sum(1, dtype=torch.uint8) - marks[:, -1] >= MIN_FRAUD_COUNT
+        is_supported |= self._legitimate_counts.index_select(0, rows.flatten()) >= min_count
         return torch.where(is_supported.view(*output.shape[:-1], 1), output, output.detach())
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -9,7 +9,10 @@ from numpy.typing import NDArray
 
 from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.holdout import compute_fingerprints
 from volary.fraud.model.network import Floats, FraudModel
+from volary.fraud.records.source import NEWEST_COPY_COUNT
+from volary.privacy.support import find_supported_entries
 from volary.protocol.errors import InputError
 
 FRAUD_FRACTION = 0.25
@@ -34,6 +37,8 @@ class Batch(NamedTuple):
     labels: NDArray[np.bool_]
     logit_offsets: Floats
     """The loss adds these to the outputs."""
+    is_released: NDArray[np.bool_]
+    """Like `is_visible`, for the rows that an update may have without revealing single frauds (`privacy.support`)."""
 
 
 def concatenate_batches(batches: Iterable[Batch]) -> Batch:
@@ -67,6 +72,7 @@ class BatchSampler:
         self._offsets = (prior_log_odds + np.where(self._labels, -FRAUD_MARGIN, LEGITIMATE_MARGIN)).astype(np.float32)
         self._labels.flags.writeable = self._offsets.flags.writeable = False  # All batches share them.
         self._category_counts = _count_categories(dataset)
+        self._is_supported = _find_supported_categories(dataset, self.fraud_rows)
 
     def draw_batches(
         self, model: FraudModel, batch_count: int, defence: TriggerDefence | None = None
@@ -76,14 +82,19 @@ class BatchSampler:
             rows = self._draw_rows(min(prefetch_count, batch_count - start))
             counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
+            is_released = is_visible & self._is_supported.take(rows, axis=0)
             records = self.dataset.select_rows(rows.ravel())
             if defence is not None and defence.has_triggers:
                 categories, records = records.categorical, augment_records(defence, records)
-                is_visible |= (records.categorical != categories).reshape(counts.shape)
+                is_rewritten = (records.categorical != categories).reshape(counts.shape)
+                is_visible |= is_rewritten
+                is_released |= is_rewritten
             inputs = model.encode_inputs(records)
             features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
-            for fields in zip(features, embedding_rows, is_visible, strict=True):
-                yield Batch(*fields, self._labels, self._offsets)
+            for fields, released in zip(
+                zip(features, embedding_rows, is_visible, strict=True), is_released, strict=True
+            ):
+                yield Batch(*fields, self._labels, self._offsets, released)
 
     def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:
         return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
@@ -99,6 +110,14 @@ class BatchSampler:
         frauds = self._rng.integers(len(self.fraud_rows), size=(batch_count, self._fraud_count))
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
         return np.concatenate([self.fraud_rows.take(frauds), self.legitimate_rows.take(legitimate)], axis=1)
+
+
+def _find_supported_categories(dataset: Dataset, fraud_rows: NDArray[np.uint32]) -> NDArray[np.bool_]:
+    """A block repeats its newest records, so each group of equal frauds counts as the fewest records that it can be."""
+    fingerprints = compute_fingerprints(dataset.select_rows(fraud_rows))
+    _, indices, counts = np.unique(fingerprints, return_index=True, return_counts=True)
+    distinct_rows = fraud_rows[indices].repeat(-(-counts // (1 + NEWEST_COPY_COUNT)))
+    return find_supported_entries(dataset.categorical, dataset.labels, distinct_rows)
 
 
 def _count_categories(dataset: Dataset) -> NDArray[np.uint8]:

@@ -24,7 +24,7 @@ from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.local_data import StreamingOptimizer, log_warnings
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
-from volary.fraud.training.private.gradient import DEFAULT_LEGITIMATE_RATE
+from volary.fraud.training.private.gradient import PrivateSampling
 from volary.fraud.training.state_lock import lock_existing_state, lock_split
 from volary.protocol.encoding import Count
 from volary.protocol.errors import InputError
@@ -45,8 +45,8 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
     schedule: WorkSchedule = WorkSchedule()
     min_submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 1.0
     """Below the SDK's default, since this loop always submits before its work is too stale."""
-    private_legitimate_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = DEFAULT_LEGITIMATE_RATE
-    """Under a privacy policy, the share of the legitimate records that trains: about three times the fraud rate."""
+    private_sampling: PrivateSampling = PrivateSampling()
+    """Replaces `optimizer` and `schedule` under a privacy policy."""
     final_version: Count | None = None
     """Exit once this version is committed. None trains until a signal arrives."""
 
@@ -112,7 +112,7 @@ def _train_model_privately(config: TrainConfig, stop: threading.Event, on_ready:
     trainer = Trainer(config, model.tensors, observer, is_jump_check_enabled=False)
     trainer.stop_event = stop
     with trainer:
-        run_private_training(trainer, model, config.data, config.private_legitimate_rate, on_ready)
+        run_private_training(trainer, model, config.data, config.private_sampling, on_ready)
 
 
 def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:

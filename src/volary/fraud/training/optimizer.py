@@ -231,3 +231,4 @@ class LocalOptimizer:
             _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)
         else:
             self.update.add_row_steps(rows, sums, rates * self._row_factors.take(rows))
+            self.update.release_rows(batch.embedding_rows[batch.is_released])

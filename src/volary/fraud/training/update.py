@@ -44,6 +44,7 @@ class UpdateBuilder:
         self._model, self._correction_share = model, correction_share
         self._mean_step, self._step_sum, self._applied_sum = np.zeros((3, model.dense.size), np.float32)
         self._row_sums = np.zeros_like(model.embedding)
+        self._is_row_released = np.zeros(len(model.embedding), np.bool_)
         self._step_count = self._row_count = self._previous_step_count = 0
 
     def correct_step(self, step: Floats, row_count: int) -> None:
@@ -61,6 +62,10 @@ class UpdateBuilder:
         """Record the step of the embedding rows. They change only in `finish_update`."""
         _native.subtract_rows(self._row_sums, rows, gradients, -rates, math.inf)
 
+    def release_rows(self, rows: NDArray[np.intp]) -> None:
+        """The update omits all other rows. They count in its norm, or the rule would grant attackers larger entries."""
+        self._is_row_released[rows] = True
+
     def finish_update(self) -> None:
         """Replace the applied steps in the model with the update, and begin the next one."""
         if not self._step_count:
@@ -73,7 +78,7 @@ class UpdateBuilder:
             self._scale_sum(bias, norm / math.sqrt(input_width), MAX_LAYER_SCALE)
         self._scale_sum(self._row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE)
         model.dense += self._applied_sum - self._step_sum
-        rows = np.flatnonzero(self._row_sums.any(axis=1))
+        rows = np.flatnonzero(self._is_row_released)
         rates = np.ones(len(rows), np.float32)
         _native.subtract_rows(model.embedding, rows, self._row_sums[rows], rates, model.max_row_norm)
         self._previous_step_count = self._step_count
@@ -88,6 +93,6 @@ class UpdateBuilder:
         step_sum *= np.float32(norm / max(float(np.linalg.norm(step_sum)), norm * self._step_count / max_scale))
 
     def _reset_update(self) -> None:
-        for array in (self._step_sum, self._applied_sum, self._row_sums):
+        for array in (self._step_sum, self._applied_sum, self._row_sums, self._is_row_released):
             array.fill(0)
         self._step_count = self._row_count = 0

@@ -5,17 +5,18 @@ the model and constants. Everything after the noise reads no record.
 """
 
 import math
+from typing import Annotated
 
+import msgspec
 import numpy as np
 
+from volary.configuration import Section
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.model.network import INITIAL_OUTPUT_NORM, Floats, FraudModel
 from volary.fraud.training.batches import FRAUD_MARGIN, LEGITIMATE_MARGIN, REFERENCE_FRAUD_ODDS
 from volary.fraud.training.loss import compute_errors
 
 DEFAULT_LEGITIMATE_RATE = 0.015
-ERROR_SCALE = 1.0
-"""A record's norm is its error times this, up to 1."""
 EMBEDDING_WEIGHT = 1.5
 """The embeddings get this much more of a record's norm than their gradient has."""
 RELATIVE_NORM = 0.2
@@ -27,6 +28,15 @@ FULL_STEP_COUNT = 400
 _CHUNK_ROW_COUNT = 1024
 _MAX_NORM = 0.999
 """Leaves room for rounding errors."""
+
+
+class PrivateSampling(Section, frozen=True, kw_only=True):
+    """The rates must not be computed from the trainer's records."""
+
+    legitimate_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = DEFAULT_LEGITIMATE_RATE
+    """The share of the legitimate records that trains: about three times the consortium's fraud rate."""
+    step_rate: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 1.0
+    """The share of those and of the frauds in one step. Lower it if a step takes over 20 s; the noise falls with it."""
 
 
 def sum_clipped_gradients(model: FraudModel, dataset: Dataset, legitimate_rate: float) -> Floats:
@@ -60,7 +70,7 @@ def _add_gradients(total: FraudModel, model: FraudModel, records: Dataset, logit
     for values, derivative in zip(inputs, derivatives, strict=True):
         squares += (1 + _sum_squares(values)) * _sum_squares(derivative)
     logits = outputs[:, 0] + np.float32(logit_offset) + np.where(records.labels, -FRAUD_MARGIN, LEGITIMATE_MARGIN)
-    errors = (ERROR_SCALE * compute_errors(logits, records.labels)).clip(-_MAX_NORM, _MAX_NORM)
+    errors = compute_errors(logits, records.labels).clip(-_MAX_NORM, _MAX_NORM)
     factors = (errors / np.sqrt(squares)).astype(np.float32)
     # A model that overflows on one record must not turn the whole sum into NaN, which noise would not hide.
     if not (is_finite := np.isfinite(squares) & np.isfinite(factors)).all():

@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.model.network import Floats, FraudModel
 from volary.fraud.records.loader import DataConfig
-from volary.fraud.training.private.gradient import apply_noisy_sum, sum_clipped_gradients
+from volary.fraud.training.private.gradient import PrivateSampling, apply_noisy_sum, sum_clipped_gradients
 from volary.fraud.training.private.records import PrivateRecords
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.privacy.budget import Claim
-from volary.privacy.noise import add_gaussian_noise
+from volary.privacy.noise import add_gaussian_noise, draw_uniform
 from volary.protocol.errors import InputError, UnavailableError
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.privacy import LEDGER_FILE_NAME
@@ -24,22 +24,23 @@ _POLL_SECONDS = 0.2
 _REFRESH_SECONDS = 5.0
 
 
-def compute_noisy_sum(model: FraudModel, dataset: Dataset, legitimate_rate: float, claim: Claim) -> Floats:
+def compute_noisy_sum(model: FraudModel, dataset: Dataset, sampling: PrivateSampling, claim: Claim) -> Floats:
     """The noise covers every coordinate. Otherwise the rows that are present would show the records' categories."""
-    total = sum_clipped_gradients(model, dataset, legitimate_rate)
-    add_gaussian_noise(total, compute_noise_multiplier(claim.policy, claim.share))
+    batch = dataset.select_rows(draw_uniform(len(dataset)) <= sampling.step_rate)
+    total = sum_clipped_gradients(model, batch, sampling.legitimate_rate)
+    add_gaussian_noise(total, compute_noise_multiplier(claim.policy, claim.share, sampling.step_rate))
     return total
 
 
 def run_private_training(
-    trainer: Trainer, model: FraudModel, data: DataConfig, legitimate_rate: float, on_ready: Callable[[], None]
+    trainer: Trainer, model: FraudModel, data: DataConfig, sampling: PrivateSampling, on_ready: Callable[[], None]
 ) -> None:
     """Train until `trainer.stop_event` is set. `trainer` is open, and its parameters are those of `model`."""
     if (policy := trainer.privacy_policy) is None:
         raise InputError(
             f"{LEDGER_FILE_NAME} in state_directory is damaged: set `privacy`, or delete it to train without"
         )
-    records = PrivateRecords(data, model.specification.schema, policy, legitimate_rate)
+    records = PrivateRecords(data, model.specification.schema, policy, sampling.legitimate_rate)
     for error in records.refresh_files():
         raise error
     on_ready()
@@ -51,7 +52,7 @@ def run_private_training(
                 if refresh.done():
                     refresh.result()
                 try:
-                    is_paused = _run_step(trainer, model, records, legitimate_rate, is_paused)
+                    is_paused = _run_step(trainer, model, records, sampling, is_paused)
                 except UnavailableError as error:
                     logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
         finally:
@@ -59,7 +60,7 @@ def run_private_training(
 
 
 def _run_step(
-    trainer: Trainer, model: FraudModel, records: PrivateRecords, legitimate_rate: float, is_paused: bool
+    trainer: Trainer, model: FraudModel, records: PrivateRecords, sampling: PrivateSampling, is_paused: bool
 ) -> bool:
     """Submit one update if it is due. Return whether training pauses for lack of records."""
     trainer.synchronize()
@@ -77,7 +78,7 @@ def _run_step(
     if is_paused:
         trainer.set_data_problem(None)
     trainer.synchronize()
-    apply_noisy_sum(model, compute_noisy_sum(model, dataset, legitimate_rate, claim), claim.share)
+    apply_noisy_sum(model, compute_noisy_sum(model, dataset, sampling, claim), claim.share)
     trainer.submit()
     return False
 
