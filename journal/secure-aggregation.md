@@ -35,8 +35,9 @@ Bandwidth is not the main obstacle. The [filter](../docs/robustness.md) reads ea
 A norm proof replaces only the first. Similarities could come from linear sketches, but an opened sketch leaks again, and the bound on rare entries needs general
 multiparty computation. With up to 10% of the trainers compromised, that trades a promise of the product for a partial gain in privacy.
 
-Protection at the trainer comes first, because it needs no change of the store and also covers the deltas: withholding rows that few records support, and record-level differential privacy.
-[Security](../docs/security.md) says what exists today.
+Protection at the trainer comes first, because it needs no change of the store and also covers the deltas: [withholding rows that few frauds support](category-support.md), and record-level [differential privacy](differential-privacy.md).
+The first already brings the merchant question to within 3 points of what the other banks' updates reveal, which was most of the gain above. What secure aggregation would still add is less noise: the
+trainers of a buffer could share one noise instead of adding K, which is 22 times less at K = 480. That needs trust in most of them to add their part.
 
 Reconsider the Shamir scheme if a public choice of coordinates is measured to learn as well as each trainer's own, and a filter on norm proofs alone is measured to keep the loss under attack within 2 points.
 Neither was tried.

@@ -1,0 +1,100 @@
+# Differential privacy, with time as the budget
+
+Figures are simulated unless they say otherwise, and each is one run. Constants were tuned on `payments` seed 1, and FULL_STEP_COUNT on seed 931.
+
+## Problem
+
+[Category support](category-support.md) stops one attack and proves nothing. A bank's review asks for a bound on what any attack learns about one record. Opacus gives one, but its accountant
+lives in a process: a restart begins again at zero, and five banks spent all of ε = 3 while one version committed.
+
+## The budget
+
+| Design | Why not |
+|---|---|
+| A counter for each partition in the state directory | A restored or copied directory resets it |
+| The counter, checked against the store's sequence numbers | They count accepted updates. A replica also reads the updates that it refuses, and it can state any number. They prove that a directory is old, and never that it is current |
+| A partition's life begins when its file is first seen | That time is state too, and a renamed file would be new |
+| **Intervals of time** | Chosen |
+
+A record's lifetime follows from its date and the policy. A step pays with an interval that lies within it, and a process claims nothing from before its own start. So the shares sum to at most 1 with no state at all.
+The ledger adds what time cannot: it survives a clock that moves back, and it pins the policy. A sequence number that the ledger lacks proves a restored or copied directory. The trainer then drops its unsent steps,
+and claims nothing before the head's time. Two live copies can still spend one interval twice, if neither has polled the other's update. Only a lease from the store would close that, and the store is the adversary here.
+
+Pacing by time also keeps promise 5: a trainer can answer a request for work at any moment, with whatever interval has passed.
+
+The accountant is `dp-accounting` at one Rényi order, which makes costs additive across restarts, sampling rates and libraries. That needs about 6% more noise than the exact Gaussian bound. Its version 0.7.0 pins
+`typing-extensions` below what PyTorch needs, so the lock has 0.6.0. Opacus's accountant would have added PyTorch, 350 MB of memory, to `volary train`. Opacus's secure mode needs an extra package, and its batches come from
+a seedable generator, so both draws use ChaCha20 here.
+
+## What else depends on records
+
+| Source | Under a policy |
+|---|---|
+| Holdout, its reports, the trigger search | Off. The split's window also depends on the other records |
+| Class-balanced batches, the bank's fraud rate in the loss | All frauds and a constant share of the legitimate records. That keeps the bank's own rate without reading it |
+| Preconditioner, row factors, category hiding and support, anchoring | Off |
+| A divisor, such as the batch size | None. Each tensor is scaled after the noise |
+| Which rows are present | Noise covers every coordinate before the residual and the selection |
+| A record that overflows the model | It adds zero. A NaN would show through any noise |
+| The roster's record count, the time of a submit, a pause, a refused file | Not covered |
+
+## The step
+
+One update is one step on all usable records. Each record's gradient is scaled to the norm of its error, at most 1, without being formed: a layer's gradient is an outer product.
+One core sums 230,000 records a second at 1M parameters and 13,000 at 50M, where the noise takes 1.7 s (real, on a loaded machine).
+
+`benchmarks/private_learning.py` with 24 trainers for 1,800 s, each with the noise of the mean of 50, and 29,000 frauds per trainer. Without privacy the AUPRC is 73.9.
+
+| Change | AUPRC at ε = 3 |
+|---|---|
+| The norms of the usual update, shorter by sqrt(100 x share) | 68.1 |
+| Errors times 2.5 before the clipping | 67.7 |
+| Full length | 71.2 |
+| That with almost no noise | 72.1 |
+| Full length, and half the embeddings' norm | 70.0 |
+| Full length, and the embeddings' weight in the clipping 8 instead of 3 | 70.0 |
+| Twice the layers' norm, embeddings 3 instead of 2 | 72.6 |
+| Three times, embeddings 6 | 72.2 |
+| Twice, embeddings 5, weight 1.5 (chosen) | 73.6 |
+
+**Wrong guess:** that noise would be the limit, so that steps should be short. At these sizes it cost 0.9 points, and short steps cost 3.1.
+
+| Other data | Without privacy | ε = 3 | Slow recall |
+|---|---|---|---|
+| `payments` 931 | 68.3 | 68.0 | 85, 85 |
+| `issuers` 930 | 58.6 | 55.6 | 64, 53 |
+| `issuers` 931 | 48.8 | 49.3 | 36, 48 |
+| `payments` 931, 950 frauds per trainer | | 50.6 | 85, 67 |
+| `payments` 931, the noise of only 24 trainers | | 62.2 | 85, 79 |
+| `payments` 930, **1,200 trainers with their own noise**, 600 s, 19,000 frauds | 63.6 | **55.9** | 60, 63 |
+
+The last row misses the goal of 95% with 88%, and the filter rejected 4.6% of its honest updates. FULLSIZE
+
+A real lifetime has far more updates than a simulation. With the noise of 24 trainers, five times the updates gave 58.8 instead of 62.2, because the rule's rate had long been at its final value. Steps that stay at full length
+down to a share of 1/7,000 gave 62.4. The default of 30 days has 150 times more updates again, and was not simulated.
+
+All these runs precede the change that keeps the rule's rate high for longer with more records.
+
+## Canary audit
+
+An attacker who knows every other record reads all noisy sums of a lifetime, during which the ledger is lost, and projects them on a canary's gradient. In 8,000 trials each with and without the canary, the scores
+were 0.524 standard deviations apart. For Gaussian scores that is ε = 2.85, with a 95% range of 2.67 to 3.03, where the policy says 3. The test suite repeats it with 800 trials, and checks that it detects half of the noise.
+The Opacus path has only a test of its noise's deviation, its sampling rates and its clipping.
+
+## Promises 4 and 5, on real processes
+
+`benchmarks/private_cluster.toml`: 20 trainers, 3 replicas with etcd, f/K = 25%, 150 s of a lifetime of 240 s, on three loaded cores. Each trainer has the ratio of signal to noise of 20,000 frauds. Attackers add no noise.
+
+| Attack | AUPRC | Balanced accuracy | Attackers' weight | Longest commit gap |
+|---|---|---|---|---|
+| None: the attackers train honestly | 76.9 | 93.7 | | 4.3 s |
+| `label_flip` | 76.5 | 93.6 | 0.65 | 4.1 s |
+| `sign_flip` | 75.0 | 93.2 | 0.22 | 4.2 s |
+
+This is the easy regime. Over 30 days one honest update is mostly noise, by an estimated factor of 15 or more, and an attacker's of the same norm is all signal. Promise 4 was not measured there, and should not be
+assumed. There is also no trigger defence and no alarm from holdouts.
+
+## Decision
+
+It is off by default everywhere. It costs over 2 points at 1,200 trainers and at small ones, takes the records' lifetime to reach its quality, and turns off federated evaluation.
+[Secure aggregation](secure-aggregation.md) would let the trainers share one noise, and is deferred.
