@@ -103,7 +103,9 @@ def test_false_labels_of_whole_banks_are_bounded():
     assert measure_loss(WHOLE_BANKS, "label_flip", 0.1) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sharded-attacks-pass.md")
-@pytest.mark.parametrize("submit_interval", [5.0, 3600.0])
+SHARDED_ATTACKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sharded-attacks-pass.md")
+
+
+@pytest.mark.parametrize("submit_interval", [pytest.param(5.0, marks=SHARDED_ATTACKS), 3600.0])
 def test_broad_backdoor_of_whole_banks_is_bounded(submit_interval):
     assert measure_loss(replace(WHOLE_BANKS, min_submit_interval_seconds=submit_interval), "broad_backdoor", 0.0) < 0.05
