@@ -76,11 +76,11 @@ class Identity:
             if self.index % TRAINERS_PER_BANK == 0:
                 await self._download_deltas(previous_version + 1, head.manifest)
 
-    async def download_model(self, start_time, path):
-        """Append the duration and the transferred size to `path`."""
+    async def download_model(self, start_time, bank, path):
+        """Append the duration and the transferred size to `path`. Like relays, `bank` shares the chunks."""
 
         async def download_chunk(name):
-            await self._client.get_blob(BlobKind.CHUNK, name, received := bytearray())
+            await bank[int(name, 16) % len(bank)]._client.get_blob(BlobKind.CHUNK, name, received := bytearray())
             return len(received)
 
         await asyncio.sleep(start_time - time.time())
@@ -174,8 +174,14 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
                 bank_count, cold_start_time = int(options.cold_start[0]), start_time + options.cold_start[1]
                 bank_stride = run.identity_count // TRAINERS_PER_BANK // bank_count * TRAINERS_PER_BANK
                 loops += [
-                    group.create_task(identity.download_model(cold_start_time, history_path.with_suffix(".cold")))
-                    for identity in identities
+                    group.create_task(
+                        identity.download_model(
+                            cold_start_time,
+                            identities[offset : offset + TRAINERS_PER_BANK],
+                            history_path.with_suffix(".cold"),
+                        )
+                    )
+                    for offset, identity in enumerate(identities)
                     if identity.index % bank_stride == 0 and identity.index // bank_stride < bank_count
                 ]
             if options.reconnect_at is not None:

@@ -1,16 +1,16 @@
 """Which errors end a call, without a network."""
 
 import asyncio
-import itertools
 from types import SimpleNamespace
 
 import pytest
 
-from volary.client import failover, hedging
+from volary.client import failover, race, transfer_meter
 from volary.client.failover import ReplicaSet
+from volary.client.transfer_meter import current_meter
 from volary.client.transport import HandshakeRefusedError, StallError
 from volary.concurrency import cancel_tasks
-from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 
 URLS = [f"https://127.0.0.1:{port}" for port in (1, 2, 3)]
 
@@ -30,12 +30,12 @@ async def test_one_faulty_and_one_busy_replica_do_not_end_a_call(error):
 @pytest.fixture
 def short_trials(monkeypatch):
     monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.02)
-    monkeypatch.setattr(hedging, "TRIAL_SECONDS", 0.05)
+    monkeypatch.setattr(race, "TRIAL_SECONDS", 0.05)
 
 
 async def transfer_bytes(url, size_per_step):
     for _ in range(2**21 // size_per_step):
-        hedging.current_meter.get().finished_size += size_per_step
+        current_meter.get().finished_size += size_per_step
         await asyncio.sleep(0.005)
     return url
 
@@ -52,7 +52,8 @@ async def test_client_leaves_slow_replicas_and_does_not_return(short_trials, fau
         return await transfer_bytes(url, 2**16 if url == fast_url else 1)
 
     assert await replicas.call_any(attempt, timeout=30) == fast_url
-    assert replicas.rank_endpoints()[-1].url == attempted_urls[0]
+    assert [endpoint.url == fast_url for endpoint in replicas.rank_endpoints()] == [True, False, False]
+    assert all(endpoint.slowness_end for endpoint in replicas.rank_endpoints()[1:])
 
 
 async def test_client_moves_to_a_fast_replica_whose_setup_outlasts_a_trial(short_trials):
@@ -62,10 +63,10 @@ async def test_client_moves_to_a_fast_replica_whose_setup_outlasts_a_trial(short
     async def attempt(url, stall_timeout):
         attempted_urls.append(url)
         if url == fast_url:
-            await asyncio.sleep(2 * hedging.TRIAL_SECONDS)
+            await asyncio.sleep(2 * race.TRIAL_SECONDS)
             return await transfer_bytes(url, 2**16)
         while attempted_urls.count(fast_url) < 8:
-            hedging.current_meter.get().finished_size += 2**10
+            current_meter.get().finished_size += 2**10
             await asyncio.sleep(0.005)
         return slow_url
 
@@ -81,11 +82,9 @@ async def test_client_with_a_slow_link_of_its_own_keeps_its_transfer(short_trial
 async def test_duration_of_a_small_download_lengthens_the_hedge_delay(short_trials, monkeypatch):
     replicas, delays = ReplicaSet(URLS[:1]), []
 
-    async def run_hedged(call, target, alternatives, delay, on_silence):
-        delays.append(delay)
-        return await hedging.run_hedged(call, target, alternatives, delay, on_silence)
-
-    monkeypatch.setattr(failover, "run_hedged", run_hedged)
+    monkeypatch.setattr(
+        failover, "Race", lambda call, rules: delays.append(rules.hedge_delay) or race.Race(call, rules)
+    )
     for _ in range(2):
         await replicas.call_any(lambda *_: asyncio.sleep(0.1), timeout=30, get_progress=lambda: 30_000)
     assert delays[0] < 0.1 < delays[1]
@@ -108,13 +107,13 @@ async def test_stall_lengthens_later_timeouts_and_urgent_calls_avoid_the_replica
 
 
 async def test_call_passes_two_silent_replicas_without_a_stall_timeout(monkeypatch):
-    monkeypatch.setattr(hedging, "SILENCE_SECONDS", 0.02)
+    monkeypatch.setattr(transfer_meter, "SILENCE_SECONDS", 0.02)
     replicas = ReplicaSet(URLS)
     *dead_endpoints, live = replicas.rank_endpoints()
 
     async def attempt(url, stall_timeout):
         if url != live.url:
-            hedging.current_meter.get().is_silent = lambda: True
+            current_meter.get().is_silent = lambda: True
             await asyncio.Event().wait()
         return await transfer_bytes(url, 2**18)
 
@@ -124,12 +123,12 @@ async def test_call_passes_two_silent_replicas_without_a_stall_timeout(monkeypat
 
 
 async def test_outage_of_the_clients_own_link_penalizes_no_replica(monkeypatch):
-    monkeypatch.setattr(hedging, "SILENCE_SECONDS", 0.02)
+    monkeypatch.setattr(transfer_meter, "SILENCE_SECONDS", 0.02)
     replicas, link_restored = ReplicaSet(URLS), asyncio.Event()
     first, _, last = replicas.rank_endpoints()
 
     async def attempt(url, stall_timeout):
-        hedging.current_meter.get().is_silent = lambda: not link_restored.is_set()
+        current_meter.get().is_silent = lambda: not link_restored.is_set()
         if url == last.url:
             link_restored.set()
         await link_restored.wait()
@@ -146,6 +145,7 @@ async def test_calls_that_are_not_urgent_wait_when_most_replicas_refuse_handshak
     monkeypatch, refusal_count, is_urgent, expected_delay_count
 ):
     errors, delays = [HandshakeRefusedError("closed")] * refusal_count, []
+    errors += [UnavailableError("connection refused")] * (len(URLS) - refusal_count)
     monkeypatch.setattr(failover, "SYSTEM_RANDOM", SimpleNamespace(uniform=lambda low, high: delays.append(high) or 0))
 
     async def attempt(url, stall_timeout):
@@ -158,8 +158,56 @@ async def test_calls_that_are_not_urgent_wait_when_most_replicas_refuse_handshak
 
 @pytest.mark.parametrize(("size_per_sample", "expected_sample_count"), [(2**12, 4), (2**16, 20)])
 async def test_download_at_the_replicas_paced_rate_is_hedged_later(size_per_sample, expected_sample_count):
-    attempt, sizes = hedging.Attempt(asyncio.sleep, 60), itertools.count(0, size_per_sample)
-    attempt.meter.is_download, attempt.meter.get_current_size = True, sizes.__next__
-    await attempt.wait_until_overdue(0.004)
+    attempt = race.Attempt(URLS[0], asyncio.sleep(60), stall_timeout=60)
+    attempt.meter.is_download = True
+    for _ in range(expected_sample_count):
+        attempt.meter.finished_size += size_per_sample
+        attempt.sample_progress(0.25, max_idle_seconds=60)
     await cancel_tasks([attempt.task])
-    assert next(sizes) // size_per_sample - 1 == expected_sample_count
+    assert attempt.transfer_seconds == pytest.approx(1.0)
+
+
+async def test_overloaded_store_loses_no_request_to_a_timeout(monkeypatch):
+    """Every replica is late, and the first one answers only after its attempt has timed out and all were tried."""
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 0.02)
+    replicas, attempted_urls = ReplicaSet(URLS), []
+    first_url = replicas.rank_endpoints()[0].url
+
+    async def attempt(url, abort_timeout):
+        attempted_urls.append(url)
+        while url != first_url or replicas.failure_count < len(URLS):
+            await asyncio.sleep(0.005)
+        return url
+
+    assert await replicas.call_any(attempt, timeout=3600) == first_url
+    assert sorted(attempted_urls) == URLS
+    assert replicas.rank_endpoints()[0].url == first_url
+    assert replicas.get_stall_timeout() > 2 * failover.STALL_TIMEOUT_SECONDS
+
+
+async def test_unreachable_replica_does_not_delay_the_retry_at_a_recovering_one(monkeypatch):
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(transfer_meter, "SILENCE_SECONDS", 0.02)
+    errors = [RefusalError(Reason.UNAVAILABLE, "no quorum")] * 3
+
+    async def attempt(url, stall_timeout):
+        if url == URLS[0]:
+            current_meter.get().is_silent = lambda: True
+            await asyncio.Future()
+        if errors:
+            raise errors.pop()
+        return url
+
+    assert await ReplicaSet(URLS[:2]).call_any(attempt, timeout=3600) == URLS[1]
+
+
+async def test_final_refusal_of_a_second_replica_does_not_end_a_transfer(short_trials):
+    replicas = ReplicaSet(URLS)
+    first_url = replicas.rank_endpoints()[0].url
+
+    async def attempt(url, stall_timeout):
+        if url != first_url:
+            raise RefusalError(Reason.TOO_STALE, "a lie")
+        return await transfer_bytes(url, 2**16)
+
+    assert await replicas.call_any(attempt, timeout=30) == first_url

@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.proxy import Proxy
-from volary.client import failover, hedging, proxied_upload, transport
+from volary.client import failover, race, transfer_meter, transport
 from volary.client.proxies import list_proxies
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
@@ -145,10 +145,10 @@ async def test_upload_through_the_proxy_moves_only_to_a_faster_replica(tmp_path,
         await paths[f"https://{address}"]._forward_connection(reader, writer)
 
     monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 60)
-    monkeypatch.setattr(hedging, "SILENCE_SECONDS", 20)
+    monkeypatch.setattr(transfer_meter, "SILENCE_SECONDS", 20)
     monkeypatch.setattr(transport, "_PROGRESS_POLL_SECONDS", 0.1)
-    monkeypatch.setattr(proxied_upload, "MEASUREMENT_SECONDS", 1)
-    monkeypatch.setattr(proxied_upload, "MAX_REMAINING_SECONDS", 0)
+    monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 1)
+    monkeypatch.setattr(race, "MAX_BUFFERED_SECONDS", 0)
     monkeypatch.setattr("volary.client.proxies._LOOPBACK_HOSTS", ())
     async with Cluster(tmp_path, tensors={"weight": np.zeros(16_000_000, np.float32)}) as cluster:
         proxies = [await cluster.enter_async_context(Proxy(cluster.urls[0])) for _ in range(3)]

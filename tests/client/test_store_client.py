@@ -11,7 +11,7 @@ from aiohttp import web
 from tests.support.cluster import Cluster, wait_until
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
-from volary.client import failover, hedging, upload_path
+from volary.client import failover, race, upload_path
 from volary.client.replica_list import ReplicaList
 from volary.client.saved_roster import TrustedRoster
 from volary.client.store_client import ForkError, StoreClient
@@ -132,7 +132,7 @@ async def test_slow_transfers_outlast_the_stall_timeout_and_resume(tmp_path, sho
 async def test_transfer_moves_from_a_slow_replica_to_a_fast_one(tmp_path, monkeypatch, direction):
     monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 60)
     monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.5)
-    monkeypatch.setattr(hedging, "TRIAL_SECONDS", 0.3)
+    monkeypatch.setattr(race, "TRIAL_SECONDS", 0.3)
     # Both proxies lead to one replica. Another replica would hold none of the slow upload's bytes.
     monkeypatch.setattr(Uploads, "get_offset", lambda *_: 0)
     async with Cluster(tmp_path, tensors=LARGE_TENSORS) as cluster:

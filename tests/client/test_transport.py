@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from tests.support.cluster import Cluster
-from volary.client.hedging import TransferMeter, current_meter
+from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.client.transport import Request, StallError, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context, create_server_context

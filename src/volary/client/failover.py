@@ -1,22 +1,24 @@
-"""Choice of a replica, and repetition of a request until some replica answers it."""
+"""The order in which a client tries the replicas, and the repetition of a `Race` until some replica answers."""
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from volary.client.hedging import run_hedged
-from volary.client.liveness import LivenessCheck, UnresponsiveError
+from volary.client.race import Attempt, Race, RaceRules
+from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, HandshakeRefusedError, StallError
-from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
 
 T = TypeVar("T")
 
 MIN_HEDGE_DELAY_SECONDS = 2.5
+SLOW_LINK_IDLE_SECONDS = 4.0
+"""A congested link raises the stall timeout to tens of seconds, which a starving store cannot wait for."""
 
 _MAX_HEDGE_DELAY_SECONDS = 15.0
 _MIN_TIMED_DOWNLOAD_SIZE = 2**14
@@ -30,8 +32,8 @@ _RECONNECT_SPREAD_SECONDS = 20.0
 """When most replicas refuse handshakes, calls that are not urgent wait up to this long, so that submits go first."""
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
-_RACE_DELAY_SECONDS = 0.5
-_MAX_RACE_STALL_TIMEOUT_SECONDS = 8.0
+_ABORT_TIMEOUT_FACTOR = 4
+_PREFERRED_IDLE_SECONDS = 0.5
 _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Reason.NOT_A_MEMBER})
 """A replica that lags may give these while another serves the request."""
 
@@ -69,9 +71,6 @@ class Endpoint:
             self.penalty_seconds = min(2 * self.penalty_seconds or self.initial_penalty_seconds, _MAX_PENALTY_SECONDS)
         self.penalty_end = now + add_jitter(self.penalty_seconds)
 
-    def is_stalled(self) -> bool:
-        return self.has_stalled and self.penalty_end > time.monotonic()
-
     def record_slowness(self) -> None:
         self.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
 
@@ -94,7 +93,7 @@ class ReplicaSet:
 
     def __init__(self, urls: Iterable[str]) -> None:
         self.failure_count = 0
-        self.liveness_check: LivenessCheck | None = None
+        self.is_link_slow = False
         self._endpoints: dict[str, Endpoint] = {}
         self._stall_timeout = _DecayingMaximum(_TIMEOUT_HALF_LIFE_SECONDS)
         self._call_duration = _DecayingMaximum(_DURATION_HALF_LIFE_SECONDS)
@@ -121,6 +120,7 @@ class ReplicaSet:
         get_progress: Callable[[], int] = int,
         is_urgent: bool = False,
         rotation: int = 0,
+        send_padding: Callable[[str, int], Awaitable[None]] | None = None,
     ) -> T:
         """Return the first result of `attempt(url, stall_timeout)`.
 
@@ -128,58 +128,50 @@ class ReplicaSet:
         once every replica was tried and `get_progress()` has not risen for `timeout` seconds.
         With `is_urgent`, a failed replica goes last until another call has found that it works again.
         Calls with consecutive values of `rotation` start at different replicas among the equally good ones.
+        A call that uploads through a proxy needs `send_padding`, as in `RaceRules`.
         """
         backoff, progress, may_wait = Backoff(timeout), get_progress(), not is_urgent
 
-        async def call_endpoint(endpoint: Endpoint) -> T:
-            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
+        async def call_url(url: str) -> T:
+            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout() / 2)
             while True:
                 stall_timeout = self.get_stall_timeout()
                 try:
-                    call = attempt(endpoint.url, stall_timeout)
-                    if self.liveness_check is not None:
-                        call = self.liveness_check.watch_call(call, endpoint.url, self.urls, self._record_stall)
-                    return await call
+                    return await attempt(url, self.get_abort_timeout())
                 except (UnavailableError, RefusalError) as error:
                     if isinstance(error, StallError):
                         self._stall_timeout.add_sample(stall_timeout * _STALL_TIMEOUT_GROWTH)
                     if is_transient(error) and not _is_busy(error):
-                        endpoint.record_failure(isinstance(error, StallError | UnresponsiveError))
-                        self.failure_count += 1
+                        self._record_failure(url, isinstance(error, StallError))
                     if not _is_busy(error) or backoff.is_expired:
                         raise
                 await busy_backoff.wait()
 
-        while True:
-            errors: dict[str, VolaryError] = {}
-            endpoints = _rotate_best_endpoints(self.rank_endpoints(is_urgent), rotation)
-            for index, endpoint in enumerate(endpoints):
-                try:
-                    result = await self._call_hedged(
-                        call_endpoint, endpoint, endpoints[index + 1 :] + endpoints[:index], get_progress
-                    )
-                except (UnavailableError, RefusalError, IntegrityError) as error:
-                    errors[endpoint.url] = error
-                    # Other calls and probes may have found more stalled replicas meanwhile.
-                    endpoints[index + 1 :] = sorted(endpoints[index + 1 :], key=Endpoint.is_stalled)
-                    if _is_busy(error):
-                        break
-                    refusal_count = sum(isinstance(other, HandshakeRefusedError) for other in errors.values())
-                    if may_wait and 2 * refusal_count > len(endpoints):
-                        may_wait = False
-                        await asyncio.sleep(SYSTEM_RANDOM.uniform(0, min(timeout, _RECONNECT_SPREAD_SECONDS)))
-                    if isinstance(error, RefusalError) and not (
-                        is_transient(error) or error.reason in _REPLICA_SPECIFIC_REASONS
-                    ):
-                        raise
-                else:
-                    self._penalize_invalid_peers(errors)
-                    return result
-            if get_progress() > progress:
-                progress = get_progress()
-                backoff.reset()
-            _raise_final_error(errors, len(endpoints) - self._count_blocked_urls(errors), backoff.is_expired)
-            await backoff.wait()
+        rules = RaceRules(
+            get_stall_timeout=self.get_stall_timeout,
+            max_idle_seconds=SLOW_LINK_IDLE_SECONDS if self.is_link_slow else math.inf,
+            hedge_delay=max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value()),
+            is_final=lambda error: _is_busy(error) or _is_final_refusal(error),
+            on_timeout=self._record_timeout,
+            send_padding=send_padding,
+        )
+        async with contextlib.aclosing(Race(call_url, rules)) as race:
+            while True:
+                endpoints = _rotate_best_endpoints(self.rank_endpoints(is_urgent), rotation)
+                if winner := await race.run_pass([endpoint.url for endpoint in endpoints], backoff.is_expired):
+                    self._record_result(race, winner, get_progress())
+                    return winner.task.result()
+                for error in filter(_is_final_refusal, race.errors.values()):
+                    raise error
+                if get_progress() > progress:
+                    progress = get_progress()
+                    backoff.reset()
+                self._raise_final_error(race, backoff.is_expired)
+                refusal_count = sum(isinstance(error, HandshakeRefusedError) for error in race.errors.values())
+                if may_wait and 2 * refusal_count > len(endpoints):
+                    may_wait = False
+                    await asyncio.sleep(SYSTEM_RANDOM.uniform(0, min(timeout, _RECONNECT_SPREAD_SECONDS)))
+                await backoff.wait()
 
     async def call_preferred(
         self, attempt: Callable[[str, float], Awaitable[T]], get_rank: Callable[[T], float], timeout: float
@@ -188,76 +180,79 @@ class ReplicaSet:
 
         Returns the first result whose `get_rank` is 0. Failing that, returns the lowest-ranked one of all replicas.
         """
-        backoff = Backoff(timeout)
-        while True:
-            results, errors = await self._race_endpoints(attempt, get_rank)
-            if results:
-                return min(results, key=get_rank)
-            if any(isinstance(error, StallError) for error in errors.values()):
-                stall_timeout = min(self.get_stall_timeout() * _STALL_TIMEOUT_GROWTH, _MAX_RACE_STALL_TIMEOUT_SECONDS)
-                self._stall_timeout.add_sample(stall_timeout)
-            _raise_final_error(errors, len(errors) - self._count_blocked_urls(errors), backoff.is_expired)
-            await backoff.wait()
+        backoff, outdated_results = Backoff(timeout), list[T]()
 
-    async def _race_endpoints(
-        self, attempt: Callable[[str, float], Awaitable[T]], get_rank: Callable[[T], float]
-    ) -> tuple[list[T], dict[str, VolaryError]]:
-        """Start the next attempt when one ends or after a short delay, so that stall timeouts overlap."""
-        results: list[T] = []
-        errors: dict[str, VolaryError] = {}
+        async def call_url(url: str) -> T:
+            if get_rank(result := await attempt(url, self.get_abort_timeout())):
+                outdated_results.append(result)
+                raise UnavailableError("the replica is outdated")
+            return result
 
-        async def call_endpoint(endpoint: Endpoint) -> None:
-            try:
-                results.append(await attempt(endpoint.url, self.get_stall_timeout()))
-            except (UnavailableError, RefusalError, IntegrityError) as error:
-                errors[endpoint.url] = error
-
-        endpoints, running = self.rank_endpoints(), set[asyncio.Task[None]]()
-        try:
-            while (endpoints or running) and all(map(get_rank, results)):
-                if endpoints:
-                    running.add(asyncio.create_task(call_endpoint(endpoints.pop(0))))
-                done, running = await asyncio.wait(running, timeout=_RACE_DELAY_SECONDS, return_when="FIRST_COMPLETED")
-                await asyncio.gather(*done)
-        finally:
-            await cancel_tasks(running)
-        return results, errors
-
-    def _record_stall(self, url: str) -> None:
-        if url in self._endpoints:
-            self._endpoints[url].record_failure(has_stalled=True)
+        rules = RaceRules(
+            get_stall_timeout=self.get_stall_timeout,
+            max_idle_seconds=_PREFERRED_IDLE_SECONDS,
+            hedge_delay=MIN_HEDGE_DELAY_SECONDS,
+            on_timeout=self._record_timeout,
+        )
+        async with contextlib.aclosing(Race(call_url, rules)) as race:
+            while not (winner := await race.run_pass([item.url for item in self.rank_endpoints()], is_last=True)):
+                if outdated_results:
+                    return min(outdated_results, key=get_rank)
+                self._raise_final_error(race, backoff.is_expired)
+                await backoff.wait()
+            return winner.task.result()
 
     def get_stall_timeout(self) -> float:
+        """Return the time without progress after which a call also starts at the next replica."""
         return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))
 
-    async def _call_hedged(
-        self,
-        call: Callable[[Endpoint], Coroutine[Any, Any, T]],
-        endpoint: Endpoint,
-        alternatives: list[Endpoint],
-        get_progress: Callable[[], int],
-    ) -> T:
-        """Only a call that takes twice as long as the recent ones is hedged, so slow links and overload cause few."""
-        delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value())
-        silent_urls = set[str]()
+    def get_abort_timeout(self) -> float:
+        """Return the time without progress that closes a connection. It is longer if a race can go on meanwhile."""
+        is_raced = len(self._endpoints) > 1 and current_meter.get(TransferMeter()).is_raced
+        return self.get_stall_timeout() * (_ABORT_TIMEOUT_FACTOR if is_raced else 1)
 
-        def record_silence(silent_endpoint: Endpoint) -> None:
-            silent_urls.add(silent_endpoint.url)
-            silent_endpoint.record_failure(has_stalled=True)
-            self.failure_count += 1
+    def _record_failure(self, url: str, has_stalled: bool) -> None:
+        self.failure_count += 1
+        if url in self._endpoints:
+            self._endpoints[url].record_failure(has_stalled)
 
-        finished = await run_hedged(call, endpoint, alternatives, delay, record_silence)
-        if finished.target is not endpoint and endpoint.url not in silent_urls:
-            endpoint.record_slowness()
-        result = finished.task.result()
-        if not finished.meter.is_held:
-            seconds = time.monotonic() - finished.start_time
-            if finished.meter.get_size() >= MIN_RESUMABLE_SIZE or get_progress() >= _MIN_TIMED_DOWNLOAD_SIZE:
+    def _record_timeout(self, attempt: Attempt[Any]) -> None:
+        """Later attempts wait longer, so the duplicates that an overloaded store receives become rarer."""
+        self._stall_timeout.add_sample(attempt.stall_timeout * _STALL_TIMEOUT_GROWTH)
+        self._record_failure(attempt.url, has_stalled=True)
+
+    def _record_result(self, race: Race[T], winner: Attempt[T], progress: int) -> None:
+        slow_urls = race.slow_urls - {winner.url} if winner.url != race.first_url else set()
+        for attempt in race.list_outrun_attempts(winner):
+            if attempt.is_stalled:
+                self._record_failure(attempt.url, has_stalled=True)
+            else:
+                slow_urls.add(attempt.url)
+        for url, endpoint in self._endpoints.items():
+            if url == winner.url:
+                endpoint.record_success()
+            elif url in slow_urls:
+                endpoint.record_slowness()
+            elif isinstance(race.errors.get(url), IntegrityError):
+                endpoint.record_failure()
+        if not winner.meter.is_held:
+            seconds = time.monotonic() - winner.start_time
+            if winner.meter.get_size() >= MIN_RESUMABLE_SIZE or progress >= _MIN_TIMED_DOWNLOAD_SIZE:
                 self._call_duration.add_sample(min(seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
             else:  # The time was the replica's, not the link's.
                 self._stall_timeout.add_sample(_RESPONSE_TIME_MARGIN * min(seconds, STALL_TIMEOUT_SECONDS))
-        finished.target.record_success()
-        return result
+
+    def _raise_final_error(self, race: Race[T], is_expired: bool) -> None:
+        """Raise the error that ends a call after one pass, which a busy replica may have ended early."""
+        errors: dict[str, VolaryError] = race.errors | {
+            attempt.url: StallError(f"no progress for {attempt.stall_timeout:.1f} s") for attempt in race.attempts
+        }
+        final_errors = [error for error in errors.values() if not is_transient(error)]
+        if final_errors and 2 * len(final_errors) >= len(self._endpoints) - self._count_blocked_urls(errors):
+            raise max(final_errors, key=lambda error: isinstance(error, RefusalError))
+        if is_expired:
+            causes = "; ".join(f"{url}: {error}" for url, error in errors.items())
+            raise UnavailableError(f"no store replica served the request ({causes})") from list(errors.values())[-1]
 
     def _count_blocked_urls(self, errors: dict[str, VolaryError]) -> int:
         """Count the fallback URLs that this client has never reached. Behind forwarders, a firewall may block all."""
@@ -265,11 +260,6 @@ class ReplicaSet:
             endpoint.is_fallback and not endpoint.has_succeeded and isinstance(errors.get(url), UnavailableError)
             for url, endpoint in self._endpoints.items()
         )
-
-    def _penalize_invalid_peers(self, errors: dict[str, VolaryError]) -> None:
-        for url, error in errors.items():
-            if isinstance(error, IntegrityError) and url in self._endpoints:
-                self._endpoints[url].record_failure()
 
 
 def _rotate_best_endpoints(endpoints: list[Endpoint], rotation: int) -> list[Endpoint]:
@@ -285,11 +275,5 @@ def _is_busy(error: VolaryError) -> bool:
     return isinstance(error, RefusalError) and error.reason is Reason.RATE_LIMITED
 
 
-def _raise_final_error(errors: dict[str, VolaryError], replica_count: int, is_expired: bool) -> None:
-    """Raise the error that ends a call after one pass, which a busy replica may have ended early."""
-    final_errors = [error for error in errors.values() if not is_transient(error)]
-    if final_errors and 2 * len(final_errors) >= replica_count:
-        raise max(final_errors, key=lambda error: isinstance(error, RefusalError))
-    if is_expired:
-        causes = "; ".join(f"{url}: {error}" for url, error in errors.items())
-        raise UnavailableError(f"no store replica served the request ({causes})") from list(errors.values())[-1]
+def _is_final_refusal(error: VolaryError) -> bool:
+    return isinstance(error, RefusalError) and not (is_transient(error) or error.reason in _REPLICA_SPECIFIC_REASONS)

@@ -6,11 +6,12 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from volary.client.transport import MAX_RESPONSE_SIZE
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError
 
 T = TypeVar("T")
+
+MAX_RESPONSE_SIZE = 256 * 2**20
 
 
 def encode_query(query: msgspec.Struct) -> str:

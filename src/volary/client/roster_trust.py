@@ -14,6 +14,7 @@ from typing import TypeAlias, TypeVar
 
 from volary.client.responses import decode_json
 from volary.client.saved_roster import TrustedRoster, get_roster_path, read_trusted_roster, write_trusted_roster
+from volary.client.transfer_meter import exclude_from_race
 from volary.identity.certificates import read_fingerprint
 from volary.identity.roster import compute_roster_hash, validate_roster_change
 from volary.identity.signatures import MissingQuorumError, SignatureError, Verifier
@@ -87,7 +88,8 @@ class RosterTrust:
         roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
         if self.trusted is None and Quorum.from_roster(roster).threshold == 1:
             # A store that has grown once had a roster under which this replica alone was a quorum.
-            await asyncio.gather(*map(self._try_other_replica, set(self._list_urls()) - {url}))
+            with exclude_from_race():
+                await asyncio.gather(*map(self._try_other_replica, set(self._list_urls()) - {url}))
         return await self.adopt_roster(signed, self.create_blob_reader(url)), signed
 
     async def _try_other_replica(self, url: str) -> None:

@@ -18,8 +18,6 @@ from urllib.parse import quote
 import msgspec
 
 from volary.client.failover import ReplicaSet
-from volary.client.liveness import LivenessCheck
-from volary.client.proxied_upload import ProxiedUpload
 from volary.client.replica_list import ReplicaList
 from volary.client.responses import decode_json, decode_manifest_page, encode_query
 from volary.client.roster_trust import FetchBlob, RosterTrust
@@ -52,7 +50,6 @@ from volary.protocol.messages import (
     Status,
     SubmitQuery,
     UpdateState,
-    UploadProgress,
     Witness,
 )
 from volary.protocol.outcome_tree import compute_outcome_root
@@ -169,16 +166,6 @@ class StoreClient:
             await transport.aclose()
             await storage_transport.aclose()
 
-    def set_slow_link(self, is_slow: bool) -> None:
-        """For a trainer. Other clients send no probes, which would add to the load of an overloaded store."""
-
-        async def probe_replica(url: str) -> None:
-            with contextlib.suppress(RefusalError):
-                request = Request("POST", "/v1/warm-up", b"")
-                await self._transport.send_request(url, request, self.replicas.get_stall_timeout())
-
-        self.replicas.liveness_check = LivenessCheck(probe_replica) if is_slow else None
-
     async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
         """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.
 
@@ -187,7 +174,6 @@ class StoreClient:
         """
         update_id, size = compute_update_id(header), len(payload)
         attempt_numbers, held_size = itertools.count(int(is_retry)), 0
-        proxied_upload = ProxiedUpload(self.replicas, self._transport, size)
 
         async def upload(url: str, stall_timeout: float, offset: int, is_storage: bool) -> bytes:
             query = SubmitQuery(
@@ -204,9 +190,7 @@ class StoreClient:
             request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
             request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
-            request.on_progress = lambda body: proxied_upload.record_offset(
-                url, decode_json(body, UploadProgress).offset
-            )
+            request.body_offset = offset
             if is_storage:
                 request.server_fingerprints = self.storage.fingerprints
                 sender = self._storage_upload_path or self._storage_transport
@@ -238,8 +222,13 @@ class StoreClient:
             storage_attempt = functools.partial(attempt, is_storage=True)
             if acknowledgement := await self.storage.call_any(storage_attempt, self.timeout, lambda: held_size, True):
                 return acknowledgement
-        return await proxied_upload.run_upload(
-            lambda: self.replicas.call_any(attempt, self.timeout, lambda: held_size, is_urgent=True)
+
+        async def send_padding(url: str, padding_size: int) -> None:
+            request = Request("POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0)
+            await self._transport.send_request(url, request, self.replicas.get_abort_timeout())
+
+        return await self.replicas.call_any(
+            attempt, self.timeout, lambda: held_size, is_urgent=True, send_padding=send_padding
         )
 
     async def register_updates(self, registrations: list[Registration], rotation: int) -> list[RegistrationResult]:
@@ -547,7 +536,7 @@ class StoreClient:
         )
 
     async def _read_path(self, url: str, path: str) -> bytes:
-        return await self._transport.send_request(url, Request("GET", path), self.replicas.get_stall_timeout())
+        return await self._transport.send_request(url, Request("GET", path), self.replicas.get_abort_timeout())
 
     async def _read_fresh_statement(self, url: str, path: str, body_type: type[Fresh], min_version: int = 0) -> Fresh:
         query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16), min_version=min_version)

@@ -21,16 +21,16 @@ from aiohttp.connector import Connection
 from aiohttp.http import HttpProcessingError
 from yarl import URL
 
-from volary.client.hedging import SILENCE_SECONDS, TransferMeter, current_meter
 from volary.client.proxies import create_proxy_headers, list_proxies
+from volary.client.responses import MAX_RESPONSE_SIZE, decode_json
+from volary.client.transfer_meter import SILENCE_SECONDS, TransferMeter, current_meter
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
-from volary.protocol.messages import CHAIN_HEADER, Refusal
+from volary.protocol.messages import CHAIN_HEADER, Refusal, UploadProgress
 
 STALL_TIMEOUT_SECONDS = 2.0
-MAX_RESPONSE_SIZE = 256 * 2**20
 MIN_RESUMABLE_SIZE = 2**16
 """Sending a smaller request body again costs less than the round trip that resumes it."""
 
@@ -70,9 +70,9 @@ class Request:
     server_fingerprints: Collection[str] = ()
     """Unless it is empty, the request is sent only to a server with one of these certificates."""
     progress_path: str | None = None
-    """A GET whose response changes while the body arrives. A proxy's buffers hide that progress from the kernel."""
-    on_progress: Callable[[bytes], None] = lambda response: None
-    """Called with each response to `progress_path`, which is polled only through a proxy."""
+    """A GET that returns an `UploadProgress`. It is polled through a proxy, which hides progress from the kernel."""
+    body_offset: int = 0
+    """The `UploadProgress.offset` at which `body` starts."""
 
 
 class _Watchdog:
@@ -87,14 +87,15 @@ class _Watchdog:
         self.is_connected = False
         """The TCP handshake has ended. `transport` is set only after the TLS handshake."""
         self.received_size = 0
-        self.reported_progress = b""
-        """The last response to the request's `progress_path`."""
+        self.reported_size = 0
+        """The bytes of the body that the request's `progress_path` has last reported."""
+        self.meter = current_meter.get(TransferMeter())
         self.server_fingerprints = request.server_fingerprints
         self.is_resumable = request.body is not None and len(request.body) >= MIN_RESUMABLE_SIZE
         self._timeout = timeout
         self._wait_seconds = request.wait_seconds
         self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
-        self._progress: tuple[int, int, bytes] | None = None
+        self._progress: tuple[int, int, int] | None = None
         self._idle_sample_count = 0
         self._initial_byte_count = self._byte_count = 0
         self._is_acknowledgement_due = False
@@ -105,14 +106,17 @@ class _Watchdog:
         self.transport, self.is_connected = transport, True
         self._initial_byte_count = self._read_byte_count()
         if self._wait_seconds:
+            self.meter.hold_end = time.monotonic() + self._wait_seconds
             self._timer.cancel()
             self._timer = self._loop.call_later(self._wait_seconds, self._sample_progress)
 
     def get_transferred_size(self) -> int:
-        return max(self.received_size, self._read_byte_count() - self._initial_byte_count)
+        sent_size = self._read_byte_count() - self._initial_byte_count
+        return self.reported_size if self.meter.buffered_size else max(self.received_size, sent_size)
 
     def is_silent(self) -> bool:
-        return not self.is_connected or (self.get_transferred_size() == 0 and self._is_acknowledgement_due)
+        has_no_progress = self.received_size == 0 and self._read_byte_count() == self._initial_byte_count
+        return not self.is_connected or (has_no_progress and self._is_acknowledgement_due)
 
     def cancel_timer(self) -> None:
         self._timer.cancel()
@@ -140,7 +144,7 @@ class _Watchdog:
         return self._byte_count
 
     def _sample_progress(self) -> None:
-        progress = (self.received_size, self._read_byte_count(), self.reported_progress)
+        progress = (self.received_size, self._read_byte_count(), self.reported_size)
         self._idle_sample_count = self._idle_sample_count + 1 if progress == self._progress else 0
         self._progress = progress
         if self._idle_sample_count < _SAMPLES_PER_TIMEOUT:
@@ -297,10 +301,9 @@ class Transport:
                     poller = asyncio.create_task(self._poll_progress(url, request, watchdog, stall_timeout))
                     stack.push_async_callback(cancel_tasks, [poller])
                 token = _current_watchdog.set(watchdog)
-                meter = current_meter.get(TransferMeter())
-                # A proxy would accept the whole body of a hedged call at once, and send it even if that is cancelled.
+                meter = watchdog.meter
+                meter.buffered_size = len(request.body or b"") if progress_path else 0
                 meter.is_held = request.wait_seconds > 0 or progress_path is not None
-                meter.hold_end = time.monotonic() + request.wait_seconds
                 meter.get_current_size = watchdog.get_transferred_size
                 meter.is_silent, meter.is_download = watchdog.is_silent, request.received is not None
                 try:
@@ -309,6 +312,7 @@ class Transport:
                     if watchdog.transport is not None:
                         connected.set()
                     meter.finished_size, meter.get_current_size, meter.is_silent = meter.get_size(), int, bool
+                    meter.hold_end, meter.buffered_size = 0.0, 0
                     watchdog.cancel_timer()
                     _current_watchdog.reset(token)
         except TimeoutError as error:
@@ -328,14 +332,13 @@ class Transport:
     async def _poll_progress(self, url: str, request: Request, watchdog: _Watchdog, stall_timeout: float) -> None:
         assert request.progress_path is not None
         poll = Request("GET", request.progress_path)
-        upload_meter = current_meter.get(TransferMeter())
         current_meter.set(TransferMeter())
         while True:
             await asyncio.sleep(_PROGRESS_POLL_SECONDS)
             with contextlib.suppress(VolaryError):
-                watchdog.reported_progress = await self.send_request(url, poll, stall_timeout)
-                upload_meter.poll_count += 1
-                request.on_progress(watchdog.reported_progress)
+                progress = decode_json(await self.send_request(url, poll, stall_timeout), UploadProgress)
+                watchdog.reported_size = max(watchdog.reported_size, progress.offset - request.body_offset)
+                watchdog.meter.poll_count += 1
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = len(request.received or b"")

@@ -13,6 +13,7 @@ from volary.client.failover import ReplicaSet
 from volary.client.transport import Request, Transport
 from volary.protocol.errors import VolaryError
 from volary.protocol.messages import MAX_WARM_UP_BYTES
+from volary.retry import SYSTEM_RANDOM
 
 _BODY_SIZES = tuple(MAX_WARM_UP_BYTES >> shift for shift in (4, 3, 2, 1, 0))
 _MAX_REQUEST_SECONDS = 0.25
@@ -20,6 +21,8 @@ _MAX_REQUEST_SECONDS = 0.25
 _MAX_IDLE_SECONDS = 45.0
 """Below the time after which `Transport` closes an idle connection."""
 _CHECK_INTERVAL = 0.5
+_FAILOVER_SPREAD_SECONDS = 30.0
+"""All clients of a failed replica move at once, and their padding would compete with their uploads."""
 
 
 class UploadPath:
@@ -43,7 +46,8 @@ class UploadPath:
             if not self._active_count:
                 with contextlib.suppress(VolaryError):
                     if (url := self._replicas.rank_endpoints(is_urgent=True)[0].url) != warm_url:
-                        warm_url = url
+                        is_failover, warm_url = warm_url is not None, url
+                        await asyncio.sleep(SYSTEM_RANDOM.uniform(0, _FAILOVER_SPREAD_SECONDS) if is_failover else 0)
                         await self._grow_congestion_window(url)
                     elif time.monotonic() - self._use_time > _MAX_IDLE_SECONDS:
                         await self._send_padding(url, 0)
@@ -58,5 +62,5 @@ class UploadPath:
     async def _send_padding(self, url: str, size: int) -> float:
         """Return the duration of the request."""
         start_time = time.monotonic()
-        await self.send_request(url, Request("POST", "/v1/warm-up", bytes(size)), self._replicas.get_stall_timeout())
+        await self.send_request(url, Request("POST", "/v1/warm-up", bytes(size)), self._replicas.get_abort_timeout())
         return time.monotonic() - start_time

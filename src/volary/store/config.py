@@ -46,8 +46,8 @@ class StoreConfig(Section, frozen=True, kw_only=True):
     """Below this, submits are refused, so that etcd and commits keep room to work."""
     bank_submits_per_second: PositiveCount = 100
     """Divided equally among `max_trainers_per_bank`, so that one trainer cannot use up its bank's allowance."""
-    download_bytes_per_second: PositiveCount = 40_000_000
-    """Blobs to all members together: about a third of a 1 Gbps link, which leaves the rest to replication."""
+    download_bytes_per_second: PositiveCount | None = None
+    """Blobs to all members together. None: what replication leaves of a 1 Gbps link, and at least a third of it."""
     upload_bytes_per_second: PositiveCount = 80_000_000
     """Read from all members together, at most."""
     seed_urls: tuple[str, ...] = ()

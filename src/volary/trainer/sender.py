@@ -99,7 +99,7 @@ class UpdateSender:
                     is_reduced = len(update.payload) <= get_max_payload_size(self._layout, REDUCED_DENSITY)
                     factor = DEFAULT_DENSITY / REDUCED_DENSITY if is_reduced else 1
                     shared.upload_seconds = factor * (time.monotonic() - start_time)
-                    self._client.set_slow_link(shared.upload_seconds >= SLOW_UPLOAD_SECONDS)
+                    self._client.replicas.is_link_slow = shared.upload_seconds >= SLOW_UPLOAD_SECONDS
             return acknowledgement.epoch
 
         start_version = shared.head.head.version

@@ -15,18 +15,23 @@ from volary.store.api.fair_queue import FairQueue
 MAX_DOWNLOAD_COUNT = 256
 GUARANTEED_DOWNLOAD_COUNT = 2
 """Each download holds its blob in memory. From MAX_DOWNLOAD_COUNT in progress, a member may have only this many."""
+USABLE_LINK_RATE = 110_000_000
+"""In bytes per second, of a 1 Gbps link. The rest is for packet headers, polls and etcd, and keeps its queue short."""
+MIN_RATE = 40_000_000
 
 _SLICE_SIZE = 64 * 1024
 _BURST_SECONDS = 0.05
 _SLICES_PER_ITERATION = 32
-"""With `_BURST_SECONDS`, it sustains the default rate while a busy event loop takes up to 50 ms per iteration."""
+"""With `_BURST_SECONDS`, it sustains MIN_RATE while a busy event loop takes up to 50 ms per iteration."""
 
 
 class DownloadPacer:
     """Members alternate slice by slice, however many downloads each has. One that waits for its link uses no rate."""
 
-    def __init__(self, bytes_per_second: float) -> None:
-        self._queue = FairQueue(bytes_per_second, _SLICE_SIZE, _BURST_SECONDS, _SLICES_PER_ITERATION)
+    def __init__(self, bytes_per_second: float | None, get_replication_rate: Callable[[], float] = float) -> None:
+        """Without `bytes_per_second`, downloads get the part of the link that `get_replication_rate()` leaves."""
+        self._get_rate = lambda: bytes_per_second or max(MIN_RATE, USABLE_LINK_RATE - get_replication_rate())
+        self._queue = FairQueue(self._get_rate(), _SLICE_SIZE, _BURST_SECONDS, _SLICES_PER_ITERATION)
         self._counts: Counter[str] = Counter()
         self._unsent_sizes: Counter[str] = Counter()
         self._total_count = 0
@@ -48,6 +53,7 @@ class DownloadPacer:
             await response.prepare(request)
             for offset in range(0, len(body), _SLICE_SIZE):
                 part = body[offset : offset + _SLICE_SIZE]
+                self._queue.cost_per_second = self._get_rate()
                 await self._queue.acquire_share(member_id, len(part))
                 unsent_size -= len(part)
                 await response.write(part)

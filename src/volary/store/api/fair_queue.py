@@ -55,7 +55,7 @@ class FairQueue:
     ) -> None:
         self._iteration_quanta = iteration_quanta
         self._quantum = quantum
-        self._cost_per_second = cost_per_second
+        self.cost_per_second = cost_per_second
         self._burst_seconds = burst_seconds
         self._accounts: dict[str, _Account] = {}
         self._backlog: list[tuple[int, int, _Account]] = []
@@ -94,7 +94,7 @@ class FairQueue:
 
     def charge_account(self, key: str, cost: float) -> None:
         """A negative `cost` is a refund."""
-        seconds = cost / self._cost_per_second
+        seconds = cost / self.cost_per_second
         self._get_account(key).usage += cost / self._quantum
         self._iteration_usage += max(0.0, cost / self._quantum)
         self._next_time = max(self._next_time, time.monotonic() - self._burst_seconds) + seconds

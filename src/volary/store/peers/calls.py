@@ -29,6 +29,7 @@ from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.membership import Membership
+from volary.store.peers.rate_meter import RateMeter
 
 HEARTBEAT_INTERVAL = 0.4
 MAX_QUEUED_BYTES_PER_PEER = 32 * 2**20
@@ -71,6 +72,7 @@ class Peers:
         self._durations: dict[str, deque[float]] = defaultdict(
             lambda: deque([0.0] * _HEARTBEAT_SAMPLE_COUNT, _HEARTBEAT_SAMPLE_COUNT)
         )
+        self.sent_bytes = RateMeter()
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
 
     async def close(self) -> None:
@@ -105,6 +107,7 @@ class Peers:
         target = f"{path}{'&' if '?' in path else '?'}{query}"
         method = "GET" if body is None else "POST"
         request = Request(method, target, body, max_size=sys.maxsize, server_fingerprints=fingerprints)
+        self.sent_bytes.add_amount(len(body or b""))
         try:
             return await self._transport.send_request(url, request, stall_timeout)
         except (RefusalError, UnavailableError, IntegrityError, ValueError) as error:

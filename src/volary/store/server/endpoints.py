@@ -101,7 +101,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             certifier=replica.certifier,
             describe_model=replica.confirmations.describe_model,
-            downloads=DownloadPacer(replica.config.download_bytes_per_second),
+            downloads=DownloadPacer(replica.config.download_bytes_per_second, replica.peers.sent_bytes.get_rate),
             metrics=metrics,
         ),
         CertificateApi(ledger=replica.ledger, certifier=replica.certifier, confirmations=replica.confirmations),

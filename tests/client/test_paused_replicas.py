@@ -3,15 +3,16 @@
 import asyncio
 import contextlib
 import socket
+import time
 
 import numpy as np
 import pytest
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer
-from volary.client import failover, hedging, liveness
+from volary.client import failover
 from volary.client.failover import ReplicaSet
-from volary.client.liveness import LivenessCheck
+from volary.client.transfer_meter import current_meter
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.trainer import sender
@@ -23,72 +24,60 @@ URLS = [f"https://127.0.0.1:{port}" for port in range(1, 6)]
 
 @pytest.fixture(autouse=True)
 def short_delays(monkeypatch):
-    monkeypatch.setattr(liveness, "IDLE_SECONDS", 0.04)
+    monkeypatch.setattr(failover, "SLOW_LINK_IDLE_SECONDS", 0.04)
     monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 3600)
 
 
 @pytest.fixture
 def replicas(monkeypatch):
-    monkeypatch.setattr(liveness, "MIN_GRACE_SECONDS", 0.01)
-    return ReplicaSet(URLS)
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 3600)
+    replicas = ReplicaSet(URLS)
+    replicas.is_link_slow = True
+    return replicas
 
 
-async def test_call_leaves_a_paused_replica_and_skips_another(replicas):
+async def test_call_passes_two_paused_replicas_and_the_next_call_skips_them(replicas):
     urls, attempted_urls = [endpoint.url for endpoint in replicas.rank_endpoints()], []
-
-    async def answer(url):
-        if url in urls[:2]:
-            await asyncio.Future()
-        return url
 
     async def attempt(url, stall_timeout):
         attempted_urls.append(url)
-        return await answer(url)
+        return await asyncio.Future() if url in urls[:2] else url
 
-    replicas.liveness_check = LivenessCheck(answer)
-    assert await asyncio.wait_for(replicas.call_any(attempt, timeout=30), 30) == urls[2]
-    assert attempted_urls == [urls[0], urls[2]]
+    for _ in range(2):
+        assert await asyncio.wait_for(replicas.call_any(attempt, timeout=30), 30) == urls[2]
+    assert attempted_urls == [*urls[:3], urls[2]]
     assert replicas.get_stall_timeout() == failover.STALL_TIMEOUT_SECONDS
 
 
-@pytest.mark.parametrize("case", ["replica answers probes", "no replica answers", "call progresses during probes"])
+@pytest.mark.parametrize("case", ["others fail", "others are idle too"])
 async def test_idle_call_continues_without_evidence_against_its_replica(replicas, case):
-    first_url, meters, probe_count, is_probed = replicas.rank_endpoints()[0].url, [], 0, asyncio.Event()
-
-    async def probe(url):
-        nonlocal probe_count
-        probe_count += 1
-        if probe_count > 3 * len(URLS):
-            is_probed.set()
-        if case == "no replica answers":
-            raise UnavailableError("no route")
-        if case == "call progresses during probes" and url == first_url:
-            meters[0].poll_count += 1
-            await asyncio.Future()
+    first_url, attempted_urls, is_last_tried = replicas.rank_endpoints()[0].url, [], asyncio.Event()
 
     async def attempt(url, stall_timeout):
-        meters.append(hedging.current_meter.get())
-        await is_probed.wait()
+        attempted_urls.append(url)
+        if len(attempted_urls) == len(URLS):
+            is_last_tried.set()
+        if url != first_url and case == "others fail":
+            raise UnavailableError("no route")
+        await (is_last_tried.wait() if url == first_url else asyncio.Future())
         return url
 
-    replicas.liveness_check = LivenessCheck(probe)
     assert await replicas.call_any(attempt, timeout=30) == first_url
-    assert len(meters) == 1
+    assert sorted(attempted_urls) == URLS
 
 
-async def test_held_request_starts_no_probe(replicas):
-    probed_urls = []
-
-    async def probe(url):
-        probed_urls.append(url)
+@pytest.mark.parametrize("field", ["hold_end", "poll_count"])
+async def test_held_or_polled_request_starts_no_other(replicas, field):
+    attempted_urls = []
 
     async def attempt(url, stall_timeout):
-        hedging.current_meter.get().hold_end = float("inf")
-        await asyncio.sleep(5 * liveness.IDLE_SECONDS)
+        attempted_urls.append(url)
+        for index in range(100):
+            setattr(current_meter.get(), field, time.monotonic() + 3600 if field == "hold_end" else index + 1)
+            await asyncio.sleep(0.002)
 
-    replicas.liveness_check = LivenessCheck(probe)
     await replicas.call_any(attempt, timeout=30)
-    assert probed_urls == []
+    assert len(attempted_urls) == 1
 
 
 def test_slow_trainer_submits_although_it_prefers_two_paused_replicas(tmp_path, monkeypatch):
