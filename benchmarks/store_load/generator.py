@@ -66,8 +66,10 @@ class Identity:
 
     async def follow_head(self):
         """The first trainer of each bank also downloads every delta, as the bank's relay would."""
+        is_starving = False
         while True:
-            head = await self._client.poll_head(self._version, POLL_SECONDS, update_id=self._update_id)
+            head = await self._client.poll_head(self._version, POLL_SECONDS, is_starving, self._update_id)
+            is_starving = head.response.is_starving
             previous_version, self._version = self._version, head.head.version
             if self._version == previous_version:
                 continue

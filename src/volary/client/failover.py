@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from volary.client.race import Attempt, Race, RaceRules
+from volary.client.race import WAITING_WEIGHT, Attempt, Race, RaceRules
 from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, HandshakeRefusedError, StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
@@ -133,7 +133,8 @@ class ReplicaSet:
         backoff, progress, may_wait = Backoff(timeout), get_progress(), not is_urgent
 
         async def call_url(url: str) -> T:
-            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout() / 2)
+            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
+            meter = current_meter.get()
             while True:
                 stall_timeout = self.get_stall_timeout()
                 try:
@@ -145,7 +146,9 @@ class ReplicaSet:
                         self._record_failure(url, isinstance(error, StallError))
                     if not _is_busy(error) or backoff.is_expired:
                         raise
+                meter.is_backing_off = True
                 await busy_backoff.wait()
+                meter.is_backing_off = False
 
         rules = RaceRules(
             get_stall_timeout=self.get_stall_timeout,
@@ -240,6 +243,7 @@ class ReplicaSet:
             if winner.meter.get_size() >= MIN_RESUMABLE_SIZE or progress >= _MIN_TIMED_DOWNLOAD_SIZE:
                 self._call_duration.add_sample(min(seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
             else:  # The time was the replica's, not the link's.
+                self._call_duration.add_sample(min(WAITING_WEIGHT * seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
                 self._stall_timeout.add_sample(_RESPONSE_TIME_MARGIN * min(seconds, STALL_TIMEOUT_SECONDS))
 
     def _raise_final_error(self, race: Race[T], is_expired: bool) -> None:

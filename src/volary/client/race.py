@@ -36,7 +36,7 @@ _MAX_SAMPLE_SECONDS = 5.0
 _MIN_BYTES_PER_SECOND = 1600
 _PACED_SLICE_SIZE = 48 * 1024
 """A download that arrives in whole slices waits for the replica's rate limit, not for a slow link."""
-_WAITING_WEIGHT = 0.2
+WAITING_WEIGHT = 0.2
 """An attempt that waits is probably queued at an overloaded store, where a second one would add to the load."""
 _SETUP_SIZE = 8 * 1024
 """An attempt that has transferred more is past its handshake and the replica's time to the first byte."""
@@ -71,7 +71,8 @@ class Attempt(Generic[T]):
         self.size, self.trial_size, self._poll_count = self.size + gain, self.trial_size + gain, meter.poll_count
         self.is_silent = meter.is_silent()
         self._silent_seconds = self._silent_seconds + seconds if self.is_silent else 0.0
-        self._idle_seconds = 0.0 if gain or has_polled or was_held else self._idle_seconds + seconds
+        is_alive = gain or has_polled or was_held or meter.is_backing_off
+        self._idle_seconds = 0.0 if is_alive else self._idle_seconds + seconds
         self.is_timed_out = self._idle_seconds >= self.stall_timeout
         self.is_unreachable = self._silent_seconds >= transfer_meter.SILENCE_SECONDS
         self.is_stalled = self.is_timed_out or self.is_unreachable or self._idle_seconds >= max_idle_seconds
@@ -80,7 +81,7 @@ class Attempt(Generic[T]):
             self.transfer_seconds += seconds
         elif not was_held:
             is_waiting = is_paced or gain < _MIN_BYTES_PER_SECOND * seconds
-            self.transfer_seconds += seconds * (_WAITING_WEIGHT if is_waiting else 1)
+            self.transfer_seconds += seconds * (WAITING_WEIGHT if is_waiting else 1)
 
     def restart_window(self) -> float:
         """Return an upper bound on the bytes per second since the last call."""

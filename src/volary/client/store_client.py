@@ -632,9 +632,9 @@ class StoreClient:
         if compute_hash(response.manifest) != statement.hash or manifest.version != statement.version:
             raise IntegrityError(f"manifest does not match the signed head of version {statement.version}")
         if outcome is not None and response.outcome_proof is not None:
-            root = compute_outcome_root(_check_update_id(outcome, query.update_id), response.outcome_proof)
-            if root != statement.outcome_root:
-                raise IntegrityError(f"the outcome of update {query.update_id} is not in version {statement.version}")
+            _check_update_id(outcome, query.update_id or outcome.update_id)
+            if compute_outcome_root(outcome, response.outcome_proof) != statement.outcome_root:
+                raise IntegrityError(f"the outcome of update {outcome.update_id} is not in version {statement.version}")
         elif response.signed_outcome is not None:
             signed_outcome = await self._trust.verify_statement(response.signed_outcome, OutcomeStatement, url)
             _check_nonce(signed_outcome.nonce, query.nonce)

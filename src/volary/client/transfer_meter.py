@@ -21,6 +21,8 @@ class TransferMeter:
         """The server may hold the current request, so its duration says nothing about the server."""
         self.hold_end = 0.0
         """The monotonic time until which the server may send nothing."""
+        self.is_backing_off = False
+        """The server is busy, and the request will be repeated."""
         self.buffered_size = 0
         """Of a request body that a proxy has accepted. It sends all of it, even after a cancellation."""
         self.poll_count = 0

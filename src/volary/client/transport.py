@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Collection
 from contextvars import ContextVar
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Any
 from urllib.parse import quote
 
@@ -28,7 +29,7 @@ from volary.concurrency import cancel_tasks
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
-from volary.protocol.messages import CHAIN_HEADER, Refusal, UploadProgress
+from volary.protocol.messages import CHAIN_HEADER, HOLD_HEADER, Refusal, UploadProgress
 
 STALL_TIMEOUT_SECONDS = 2.0
 MIN_RESUMABLE_SIZE = 2**16
@@ -166,6 +167,8 @@ class _AbortingProtocol(ResponseHandler):
 
     def feed_data(self, data: Any, size: int = 0) -> None:
         """aiohttp would queue without limit the responses that no request asked for."""
+        if data[0].code == HTTPStatus.CONTINUE:
+            return  # Its bytes have counted as progress.
         if self._is_response_due:
             self._is_response_due = False
             super().feed_data(data, size)
@@ -343,6 +346,8 @@ class Transport:
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = len(request.received or b"")
         headers = {"Range": f"bytes={offset}-"} if offset else {}
+        if watchdog.meter.is_raced:  # Only the race would end a request that gets interim responses forever.
+            headers[HOLD_HEADER] = str(request.wait_seconds)
         if (chain_id := self._get_chain_id()) is not None:
             headers[CHAIN_HEADER] = quote(chain_id)
         async with self._session.request(

@@ -21,6 +21,8 @@ MAX_WARM_UP_BYTES = 2**18
 MAX_MANIFESTS_PER_REQUEST = 1024
 CHAIN_HEADER = "Volary-Chain"
 """The percent-encoded `chain_id` that a client expects."""
+HOLD_HEADER = "Volary-Hold"
+"""The seconds for which the client expects no answer. After them, an overloaded server sends interim responses."""
 
 
 class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -122,6 +124,7 @@ class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     is_starving: bool | None = None
     """None: do not return early for starvation."""
     update_id: Hash | None = None
+    """None with `is_starving` and `needs_quorum`: the caller's last update, if a new head has decided it."""
     cached_manifest: Hash | None = None
     """The response's manifest is empty if it has this hash; likewise the head's certificate below."""
     cached_certificate: Hash | None = None

@@ -62,6 +62,9 @@ class OutcomeTree:
     def _compute_salt(self, outcome: Outcome) -> bytes:
         return blake3(_SALT_PREFIX + (self._salt + outcome.update_id).encode()).digest(_SALT_SIZE)
 
+    def find_outcome(self, update_id: str) -> Outcome | None:
+        return self._outcomes[self._indices[update_id]] if update_id in self._indices else None
+
     def find_proof(self, outcome: Outcome) -> OutcomeProof | None:
         """Return None unless `outcome` is a leaf, which a redacted one is not."""
         if (index := self._indices.get(outcome.update_id)) is None or self._outcomes[index] != outcome:

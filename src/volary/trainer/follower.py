@@ -57,7 +57,9 @@ async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
         may_starve = update is None and time.monotonic() - change_time > _STARVATION_HEAD_AGE_SECONDS
         is_urgent = may_starve or head.response.parameters.buffer_size <= _SMALL_BUFFER_SIZE
         timeout = _SHORT_POLL_SECONDS if is_urgent else POLL_SECONDS
-        update_id = update.update_id if update else None
+        update_id, polled = update.update_id if update else None, head.response.outcome
+        if polled is not None and polled.update_id == update_id and polled.version is not None:
+            update_id = None  # The sender has its outcome, and the store then reports that of the next update.
         return await shared.client.poll_head(head.head.version, timeout, head.response.is_starving, update_id)
 
     def is_download_current() -> bool:

@@ -18,8 +18,9 @@ from prometheus_client import Counter
 
 from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import CHAIN_HEADER, Refusal
+from volary.protocol.messages import CHAIN_HEADER, HOLD_HEADER, Refusal
 from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
+from volary.store.api.interim_responses import parse_hold_seconds
 from volary.store.api.messages import create_json_response
 from volary.store.api.routes import SERVER_ROLES, Route, check_role
 from volary.store.ledger.membership import Membership
@@ -107,7 +108,8 @@ class AccessControl:
             if (header_size := _get_header_size(request)) > MAX_UNADMITTED_BYTES:
                 message = f"the headers have {header_size} bytes, the limit is {MAX_UNADMITTED_BYTES}"
                 raise RefusalError(Reason.BAD_REQUEST, message)
-            connection.admit_request(header_size, request.content_length or 0)
+            hold_seconds = parse_hold_seconds(request.headers.get(HOLD_HEADER))
+            connection.admit_request(header_size, request.content_length or 0, hold_seconds)
             is_admitted = True
             if caller.role in SERVER_ROLES:
                 return await handler(request)

@@ -14,10 +14,11 @@ import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from volary.concurrency import cancel_tasks
+from volary.concurrency import cancel_tasks, run_periodically
 from volary.identity.certificates import Identity
 from volary.store.api.fair_queue import FairQueue, measure_step_seconds
 from volary.store.api.handshakes import InterceptedSslObject
+from volary.store.api.interim_responses import CHECK_INTERVAL, InterimResponses
 from volary.store.api.listener import accept_connections
 from volary.store.api.metered_socket import MAX_READ_SIZE, MIN_READ_SIZE, MeteredSocket
 from volary.store.api.routes import SERVER_ROLES
@@ -59,7 +60,14 @@ def _get_address_account(host: str) -> str:
 class Connections:
     """The open connections of one replica, by account."""
 
-    def __init__(self, context: ssl.SSLContext, membership: Membership, upload_bytes_per_second: float) -> None:
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        membership: Membership,
+        upload_bytes_per_second: float,
+        should_keep_clients: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """`should_keep_clients` returns False if another server would answer them sooner."""
         self.context = context
         context.sslobject_class = InterceptedSslObject
         self.handshake_executor = ThreadPoolExecutor(_HANDSHAKE_THREAD_COUNT, "handshake")
@@ -68,6 +76,7 @@ class Connections:
         self.anonymous_queue = FairQueue(
             _ANONYMOUS_CPU_SHARE, _QUANTUM_SECONDS, _HANDSHAKE_BURST_SECONDS, _HANDSHAKES_PER_ITERATION
         )
+        self.interim_responses = InterimResponses(self.member_queue.has_backlog, should_keep_clients)
         self.handshakes: set[asyncio.Task[None]] = set()
         self._by_address: dict[str, list[Connection]] = {}
         self._by_member: dict[str, list[Connection]] = {}
@@ -77,13 +86,14 @@ class Connections:
     @contextlib.asynccontextmanager
     async def listen(self, create_handler: Callable[[], asyncio.Protocol], host: str, port: int) -> AsyncIterator[None]:
         """`create_handler` returns the HTTP protocol of one connection. All are closed when the block ends."""
+        interim_task = asyncio.create_task(run_periodically(self.interim_responses.send_due_responses, CHECK_INTERVAL))
         try:
             async with accept_connections(lambda: Connection(self, create_handler).socket, host, port):
                 yield
         finally:
             for connection in self._list_connections():
                 connection.abort()
-            await cancel_tasks(self.handshakes)
+            await cancel_tasks([interim_task, *self.handshakes])
             await asyncio.to_thread(self.handshake_executor.shutdown)
 
     def _close_revoked_connections(self, membership: Membership) -> None:
@@ -137,6 +147,8 @@ class Connection(asyncio.Protocol):
         self._read_seconds = 0.0
         self._readable_size: float = MAX_UNADMITTED_BYTES
         self._early_data = b""
+        self._tls_transport: asyncio.Transport | None = None
+        self._accepts_interim_responses = self._is_request_open = False
         self._deadline: asyncio.TimerHandle | None = None
 
     def admit_member(self, caller: Identity, fingerprint: str) -> None:
@@ -151,8 +163,13 @@ class Connection(asyncio.Protocol):
             self._readable_size = math.inf
             self.socket.stop_metering()
 
-    def admit_request(self, header_size: int, body_size: int) -> None:
+    def admit_request(self, header_size: int, body_size: int, hold_seconds: float | None) -> None:
         """Allow the bytes of one request of a member, some of which were already read."""
+        self._accepts_interim_responses, self._is_request_open = hold_seconds is not None, True
+        if hold_seconds is None:
+            self.stop_interim_responses()
+        elif self._tls_transport is not None and not self.socket.transport.is_closing():
+            self._connections.interim_responses.add_request(self._tls_transport, hold_seconds)
         was_blocked = self._readable_size <= 0
         if self._readable_size < math.inf:
             self._readable_size = min(self._readable_size + header_size, MAX_UNADMITTED_BYTES) + body_size
@@ -161,6 +178,13 @@ class Connection(asyncio.Protocol):
             self._set_deadline(None)
             if was_blocked:
                 self._enqueue_read()
+
+    def stop_interim_responses(self) -> None:
+        if self._tls_transport is not None:
+            self._connections.interim_responses.remove_request(self._tls_transport)
+
+    def end_request(self) -> None:
+        self._is_request_open = False
 
     def abort(self) -> None:
         self._connections.remove_connection(self)
@@ -182,6 +206,8 @@ class Connection(asyncio.Protocol):
         self._connections.add_connection(self)
 
     def _handle_close(self) -> None:
+        self._accepts_interim_responses = False
+        self.stop_interim_responses()
         self._set_deadline(None)
         self._connections.remove_connection(self)
 
@@ -189,6 +215,8 @@ class Connection(asyncio.Protocol):
         """A started handshake waits for no other, and the newest starts first, before its client times out."""
         if not self.socket.has_tls:
             self._set_deadline(HANDSHAKE_QUEUE_TIMEOUT)
+        if self._accepts_interim_responses and not self._is_request_open and self._tls_transport is not None:
+            self._connections.interim_responses.add_request(self._tls_transport)
         if self._is_prepaid():
             self._process_read()
         else:
@@ -227,7 +255,7 @@ class Connection(asyncio.Protocol):
         with contextlib.suppress(OSError):
             transport = await self.socket.start_tls(self, self._connections.context)
             if transport is not None and not self.socket.transport.is_closing():
-                self._handler = self._create_handler()
+                self._tls_transport, self._handler = transport, self._create_handler()
                 self._handler.connection_made(transport)
                 self._handler.data_received(self._early_data)
                 self._early_data = b""

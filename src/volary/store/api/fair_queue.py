@@ -66,6 +66,9 @@ class FairQueue:
         self._next_time = 0.0
         self._dispatch_handle: asyncio.Handle | None = None
 
+    def has_backlog(self) -> bool:
+        return bool(self._backlog)
+
     def enqueue_step(self, key: str, step: Callable[[], None], is_urgent: bool = False) -> None:
         """`step` calls `charge_account` itself. With `is_urgent` it precedes the other steps of its account.
 

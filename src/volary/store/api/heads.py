@@ -65,6 +65,11 @@ class HeadApi:
             signed_head = msgspec.structs.replace(publication.signed_head, certificate=certificate)
         scope = get_attribution_scope(caller.member_id, caller.role)
         outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
+        is_trainer_poll = query.needs_quorum and query.is_starving is not None
+        if outcome is None and is_trainer_poll and publication.head.version > query.after:
+            # The update may have been submitted while this poll waited.
+            entry = self.ledger.view.inbox.get(caller.member_id)
+            outcome = publication.outcomes.find_outcome(entry.update.update_id) if entry else None
         outcome_proof = signed_outcome = None
         if query.needs_quorum and outcome is not None and (outcome.version is not None or query.nonce):
             outcome_proof = publication.outcomes.find_proof(outcome)

@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connections
-from volary.store.api.http_protocol import RefusingRequestHandler
+from volary.store.api.http_protocol import RefusingRequestHandler, stop_interim_responses
 from volary.store.api.metered_socket import MAX_READ_SIZE
 
 KEEPALIVE_SECONDS = 300.0
@@ -23,6 +23,7 @@ _http_logger.addFilter(lambda record: not (record.exc_info and isinstance(record
 async def serve_application(
     app: web.Application, connections: Connections, host: str, port: int
 ) -> AsyncIterator[None]:
+    app.on_response_prepare.append(stop_interim_responses)
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
 

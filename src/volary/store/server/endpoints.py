@@ -24,7 +24,6 @@ from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.monitoring.metrics import Metrics
-from volary.store.peers.latency import select_slow_replicas
 from volary.store.server.replica import Replica
 
 
@@ -72,7 +71,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             update_signatures=replica.update_signatures,
             contacts=replica.contacts,
             metrics=metrics,
-            is_slow=lambda: replica.member_id in select_slow_replicas(replica.list_replica_health()),
+            is_slow=replica.is_slow,
             bank_submits_per_second=replica.config.bank_submits_per_second,
         ),
         RegistrationApi(

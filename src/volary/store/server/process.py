@@ -64,7 +64,12 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
         replica = Replica(config)
         stack.push_async_callback(replica.close)
         context = create_server_context(config.credentials)
-        connections = Connections(context, replica.membership, config.upload_bytes_per_second)
+        connections = Connections(
+            context,
+            replica.membership,
+            config.upload_bytes_per_second,
+            lambda: replica.publisher.is_ready and not replica.is_slow(),
+        )
         server = serve_application(create_application(replica), connections, config.listen_host, config.listen_port)
         await stack.enter_async_context(server)
         await stack.enter_async_context(_run_in_background(replica))

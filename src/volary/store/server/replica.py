@@ -36,6 +36,7 @@ from volary.store.monitoring.contacts import Contacts
 from volary.store.monitoring.evaluation import Evaluations
 from volary.store.monitoring.status import StatusReporter
 from volary.store.peers.calls import Peers
+from volary.store.peers.latency import select_slow_replicas
 from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
@@ -291,6 +292,9 @@ class Replica:
     @property
     def is_disk_full(self) -> bool:
         return self.free_disk_bytes < self.config.min_free_disk_bytes or self.archive.lacks_space_for_rollback
+
+    def is_slow(self) -> bool:
+        return self.member_id in select_slow_replicas(self.list_replica_health())
 
     def _get_state(self) -> str:
         if not self.publisher.is_caught_up:
