@@ -257,3 +257,11 @@ async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, liar
     liar.replace_method("confirmations.answer_statements", withhold_signatures)
     assert (await cluster.commit_versions(2)).head.version == 3
     assert (await download_version(await cluster.connect(cluster.admin_id, 1)))[0].version == 3
+
+
+async def test_trainers_poll_proves_the_outcome_of_an_update_that_it_did_not_name(cluster):
+    update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])
+    client = await cluster.connect(trainer)
+    outcome = (await client.poll_head(0, is_starving=False)).response.outcome
+    assert (outcome.update_id, outcome.version) == (update_id, 1)
+    assert (await client.poll_head(1, is_starving=False)).response.outcome is None

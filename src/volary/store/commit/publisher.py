@@ -27,7 +27,7 @@ MAX_PUBLICATION_LAG_SECONDS = 5.0
 """So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
 _RETRY_INTERVAL = 0.1
 _POLLS_PER_WAKE = 8
-_WAKE_INTERVAL = 0.004
+_WAKE_INTERVAL = 0.008
 """Answering all polls at once would delay every submit after a commit (journal/control-path.md)."""
 
 
