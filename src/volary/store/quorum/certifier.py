@@ -1,6 +1,6 @@
 """Collects a quorum's signatures on a statement. Concurrent statements of one type share a request to each signer.
 
-Invariant: every peer's signature in a certificate is verified, so a faulty signer cannot make it invalid.
+Invariant: every signature in a returned certificate is verified, so a faulty signer cannot make it invalid.
 """
 
 import asyncio
@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
 from volary.concurrency import REQUEST_STAGGER_SECONDS, RETRYABLE_ERRORS, Batcher, cancel_tasks, retrieve_exception
-from volary.identity.certificates import read_fingerprint
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -120,7 +119,7 @@ class Certifier:
                     member_id, answer = tasks.pop(task), task.result()
                     if isinstance(answer, Verdict):
                         verdicts[member_id] = answer
-                    elif self._find_signer(member_id, unsigned, answer, quorum) == member_id:
+                    elif self._verifier.find_quorum_signer(unsigned, answer, quorum) == member_id:
                         signatures.append(answer)
                     if len(signatures) == quorum.threshold:
                         first, *others = signatures
@@ -131,11 +130,6 @@ class Certifier:
         details = ", ".join(f"{member_id}: {verdict.name.lower()}" for member_id, verdict in sorted(verdicts.items()))
         error_type = RefutedError if Verdict.REFUTED in verdicts.values() else UnavailableError
         raise error_type(f"fewer than {quorum.threshold} replicas signed the {type(statement).__name__} ({details})")
-
-    def _find_signer(self, member_id: str, unsigned: Signed, signature: Signature, quorum: Quorum) -> str | None:
-        if member_id == self._member_id:
-            return quorum.find_signer(read_fingerprint(signature.certificate))
-        return self._verifier.find_quorum_signer(unsigned, signature, quorum)
 
     def _select_signers(self, quorum: Quorum) -> Collection[str]:
         reachable_ids = quorum.fingerprints.keys() & {self._member_id, *self._peers.list_reachable_peers()}
