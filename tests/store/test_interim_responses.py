@@ -68,7 +68,8 @@ async def test_interim_responses_follow_the_header_and_end_with_the_answer(tmp_p
         writer.write(
             f"GET /v1/head?after=0&timeout={30 if is_expected else 1} HTTP/1.1\r\nHost: a\r\n{header}\r\n".encode()
         )
-        assert ((head := await reader.readuntil(b"\r\n\r\n")) == INTERIM_RESPONSE) == is_expected
+        head = await reader.readuntil(b"\r\n\r\n")
+        assert (head == INTERIM_RESPONSE) == is_expected
         if is_expected:
             await cluster.commit_versions()
         while head == INTERIM_RESPONSE:

@@ -127,6 +127,8 @@ class StoreClient:
         self._replica_list = ReplicaList()
         self._cached_manifest = b""
         self._fresh_head_time = -math.inf
+        self._fresh_outcome = "", -math.inf
+        """The last polled update, and when it was first polled or its outcome was last proven."""
         self._interval_scale = SYSTEM_RANDOM.uniform(0.6, 1.0)
         """Scales the freshness interval, so that trainers that start together do not need their proofs together."""
         signed_head = self.witness.head
@@ -278,12 +280,17 @@ class StoreClient:
         async def attempt(url: str, stall_timeout: float) -> VerifiedHead | ForkError:
             manifest, cached_head, start_time = self._cached_manifest, self.witness.head, time.monotonic()
             max_age = FRESHNESS_INTERVAL_SECONDS * self._interval_scale
-            needs_nonce = after < 0 or start_time - self._fresh_head_time > max_age
+            if update_id and update_id != self._fresh_outcome[0]:
+                self._fresh_outcome = update_id, start_time
+            is_outcome_due = after < 0 or (bool(update_id) and start_time - self._fresh_outcome[1] >= max_age)
+            needs_nonce = is_outcome_due or start_time - self._fresh_head_time > max_age
+            # A proof of `pending` doubles the cost of a nonce, and a trainer's poll reports a new outcome anyway.
+            omits_update = needs_nonce and not is_outcome_due and is_starving is not None
             query = HeadQuery(
                 after,
                 0.0 if next(attempt_numbers) else timeout,
                 is_starving,
-                update_id,
+                None if omits_update else update_id,
                 cached_manifest=compute_hash(manifest),
                 report=self.encode_report(),
                 needs_quorum=True,
@@ -306,6 +313,8 @@ class StoreClient:
                 raise
             self._cached_manifest = response.manifest
             self._fresh_head_time = start_time if needs_nonce else self._fresh_head_time
+            if needs_nonce and query.update_id:
+                self._fresh_outcome = query.update_id, start_time
             return head
 
         result = await self.replicas.call_any(attempt, self.timeout)

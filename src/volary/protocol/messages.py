@@ -124,7 +124,7 @@ class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     is_starving: bool | None = None
     """None: do not return early for starvation."""
     update_id: Hash | None = None
-    """None with `is_starving` and `needs_quorum`: the caller's last update, if a new head has decided it."""
+    """None with `is_starving` and `needs_quorum`: with a new head, the caller's last update unless it is old."""
     cached_manifest: Hash | None = None
     """The response's manifest is empty if it has this hash; likewise the head's certificate below."""
     cached_certificate: Hash | None = None

@@ -13,6 +13,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import (
     HeadQuery,
     HeadResponse,
+    Outcome,
     Witness,
 )
 from volary.protocol.roster import Role, Signed
@@ -67,11 +68,9 @@ class HeadApi:
         outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
         is_trainer_poll = query.needs_quorum and query.is_starving is not None
         if outcome is None and is_trainer_poll and publication.head.version > query.after:
-            # The update may have been submitted while this poll waited.
-            entry = self.ledger.view.inbox.get(caller.member_id)
-            outcome = publication.outcomes.find_outcome(entry.update.update_id) if entry else None
+            outcome = self._find_latest_outcome(caller.member_id, publication)
         outcome_proof = signed_outcome = None
-        if query.needs_quorum and outcome is not None and (outcome.version is not None or query.nonce):
+        if query.needs_quorum and outcome and (outcome.version is not None or (query.nonce and query.update_id)):
             outcome_proof = publication.outcomes.find_proof(outcome)
             if outcome_proof is None:
                 signed_outcome = await self._certify_outcome(outcome.update_id, scope, query.nonce)
@@ -93,6 +92,14 @@ class HeadApi:
             signed_outcome=signed_outcome,
         )
         return create_json_response(response)
+
+    def _find_latest_outcome(self, trainer: str, publication: Publication) -> Outcome | None:
+        """The update may have been submitted while the poll waited. Its trainer would otherwise ask a quorum."""
+        if (entry := self.ledger.view.inbox.get(trainer)) is None:
+            return None
+        if (update_id := entry.update.update_id) in self.ledger.view.pending:
+            return self.outcomes.get_cached_outcome(update_id)
+        return publication.outcomes.find_outcome(update_id)
 
     async def _certify_head(self, publication: Publication, query: HeadQuery) -> tuple[Publication, Signed]:
         """With a nonce, the result is a later publication if a version commits meanwhile."""

@@ -153,6 +153,8 @@ class Confirmations:
     def _check_version(self, statement: HeadStatement | StepStatement | ModelStatement) -> Verdict:
         if self.chain_verifier.head.version < statement.version <= self.ledger.view.head.version:
             return Verdict.PENDING
+        if statement.version == self.chain_verifier.head.version:
+            return _to_verdict(statement.hash == self.chain_verifier.head.hash)
         return _to_verdict(self.chain_verifier.get_verified_hash(statement.version) == statement.hash)
 
     def _check_head(self, head: HeadStatement) -> Verdict:
