@@ -4,19 +4,23 @@ import asyncio
 import contextlib
 import gc
 import heapq
+import json
 import random
+import re
 import time
+from collections import Counter
 
 from benchmarks.store_load.setup import TRAINERS_PER_BANK, create_payloads, get_trainer_id
 from volary.client.download import CONCURRENT_FETCH_COUNT
 from volary.client.store_client import POLL_SECONDS, StoreClient
+from volary.client.transport import Transport
 from volary.codec.slicing import compute_payload_root
 from volary.codec.sparse import get_max_payload_size
 from volary.concurrency import cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import RefusalError
+from volary.protocol.errors import RefusalError, VolaryError
 from volary.protocol.messages import UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.testbed.checking.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
@@ -110,6 +114,21 @@ class Identity:
             await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
 
 
+def count_failed_requests():
+    """Return a counter of the errors and cancellations of this process's requests, which grows from now on."""
+    counts, send_request = Counter(), Transport.send_request
+
+    async def send_and_count(transport, url, request, *arguments):
+        try:
+            return await send_request(transport, url, request, *arguments)
+        except (VolaryError, asyncio.CancelledError) as error:
+            counts[re.sub(r"[0-9a-f]{64}|\d+", "", f"{type(error).__name__} {error}")[:70]] += 1
+            raise
+
+    Transport.send_request = send_and_count
+    return counts
+
+
 async def record_loop_lag(path):
     """A late timer shows that this process, and not the store, adds to the measured latency."""
     with path.open("w") as file:
@@ -170,6 +189,7 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
             if get_max_payload_size(run.layout) >= LARGE_UPDATE_SIZE:
                 loops += [group.create_task(client.maintain_upload_path()) for client in clients]
             await asyncio.sleep(start_time - time.time())
+            failure_counts = count_failed_requests()
             loops.append(group.create_task(submit_updates(group)))
             loops.append(group.create_task(record_loop_lag(history_path.with_suffix(".lag"))))
             if options.cold_start:
@@ -190,4 +210,5 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
                 await asyncio.sleep(start_time + options.reconnect_at - time.time())
                 await asyncio.gather(*(identity.drop_connections() for identity in identities))
             await asyncio.sleep(start_time + options.duration - time.time())
+            history_path.with_suffix(".failures").write_text(json.dumps(failure_counts))
             await cancel_tasks(loops)

@@ -1,5 +1,6 @@
 """Checks a load run's history against the chain, and computes its figures after a warm-up."""
 
+import json
 import math
 from collections import Counter
 from pathlib import Path
@@ -110,6 +111,11 @@ def read_samples(history_paths, suffix):
     return [list(map(float, line.split())) for path in paths for line in path.read_text().splitlines()]
 
 
+def sum_failure_counts(history_paths):
+    paths = filter(Path.exists, (path.with_suffix(".failures") for path in history_paths))
+    return sum((Counter(json.loads(path.read_text())) for path in paths), Counter())
+
+
 def summarize_cold_start(rows):
     """Only the banks that finished count."""
     seconds, sizes = zip(*rows, strict=True)
@@ -130,6 +136,7 @@ async def create_report(run, history_paths):
         "faults": msgspec.to_builtins(summarize_faults(record)),
         "intervals": summarize_intervals(record),
         "generator_lag_seconds": compute_percentiles(read_samples(history_paths, ".lag")),
+        "failed_requests": dict(sum_failure_counts(history_paths).most_common(6)),
         "cold_start": summarize_cold_start(rows) if (rows := read_samples(history_paths, ".cold")) else None,
         "parameter_count": run.layout.size,
         "identity_count": run.identity_count,

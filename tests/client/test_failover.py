@@ -10,7 +10,7 @@ from volary.client.failover import ReplicaSet
 from volary.client.transfer_meter import current_meter
 from volary.client.transport import HandshakeRefusedError, StallError
 from volary.concurrency import cancel_tasks
-from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 
 URLS = [f"https://127.0.0.1:{port}" for port in (1, 2, 3)]
 
@@ -138,22 +138,21 @@ async def test_outage_of_the_clients_own_link_penalizes_no_replica(monkeypatch):
     assert replicas.failure_count == 0
 
 
-@pytest.mark.parametrize(
-    ("refusal_count", "is_urgent", "expected_delay_count"), [(1, False, 0), (2, False, 1), (2, True, 0)]
-)
-async def test_calls_that_are_not_urgent_wait_when_most_replicas_refuse_handshakes(
-    monkeypatch, refusal_count, is_urgent, expected_delay_count
+@pytest.mark.parametrize(("is_urgent", "expected_delay_count"), [(False, 2), (True, 0)])
+async def test_refused_handshake_is_repeated_at_the_same_replica_and_urgent_calls_go_first(
+    monkeypatch, is_urgent, expected_delay_count
 ):
-    errors, delays = [HandshakeRefusedError("closed")] * refusal_count, []
-    errors += [UnavailableError("connection refused")] * (len(URLS) - refusal_count)
+    replicas, errors, delays = ReplicaSet(URLS), [HandshakeRefusedError("closed")] * 2, []
+    first_url = replicas.rank_endpoints()[0].url
     monkeypatch.setattr(failover, "SYSTEM_RANDOM", SimpleNamespace(uniform=lambda low, high: delays.append(high) or 0))
 
     async def attempt(url, stall_timeout):
         if errors:
             raise errors.pop()
+        return url
 
-    await ReplicaSet(URLS).call_any(attempt, timeout=30, is_urgent=is_urgent)
-    assert len(delays) == expected_delay_count
+    assert await replicas.call_any(attempt, timeout=3600, is_urgent=is_urgent) == first_url
+    assert (len(delays), replicas.failure_count) == (expected_delay_count, 0)
 
 
 @pytest.mark.parametrize(("size_per_sample", "expected_sample_count"), [(2**12, 4), (2**16, 20)])

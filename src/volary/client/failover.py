@@ -28,8 +28,8 @@ _DURATION_HALF_LIFE_SECONDS = 120.0
 _RESPONSE_TIME_MARGIN = 2.5
 _INITIAL_BUSY_DELAY_SECONDS = 0.2
 _MAX_PENALTY_SECONDS = 600.0
-_RECONNECT_SPREAD_SECONDS = 20.0
-"""When most replicas refuse handshakes, calls that are not urgent wait up to this long, so that submits go first."""
+_RECONNECT_SPREAD_SECONDS = 6.0
+"""After a refused handshake, a call that is not urgent waits up to this long, so that submits go first."""
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
 _ABORT_TIMEOUT_FACTOR = 4
@@ -130,7 +130,7 @@ class ReplicaSet:
         Calls with consecutive values of `rotation` start at different replicas among the equally good ones.
         A call that uploads through a proxy needs `send_padding`, as in `RaceRules`.
         """
-        backoff, progress, may_wait = Backoff(timeout), get_progress(), not is_urgent
+        backoff, progress = Backoff(timeout), get_progress()
 
         async def call_url(url: str) -> T:
             busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
@@ -146,7 +146,10 @@ class ReplicaSet:
                         self._record_failure(url, isinstance(error, StallError))
                     if not _is_busy(error) or backoff.is_expired:
                         raise
+                    must_yield = isinstance(error, HandshakeRefusedError) and not is_urgent
                 meter.is_backing_off = True
+                if must_yield:
+                    await asyncio.sleep(SYSTEM_RANDOM.uniform(0, min(timeout, _RECONNECT_SPREAD_SECONDS)))
                 await busy_backoff.wait()
                 meter.is_backing_off = False
 
@@ -170,10 +173,6 @@ class ReplicaSet:
                     progress = get_progress()
                     backoff.reset()
                 self._raise_final_error(race, backoff.is_expired)
-                refusal_count = sum(isinstance(error, HandshakeRefusedError) for error in race.errors.values())
-                if may_wait and 2 * refusal_count > len(endpoints):
-                    may_wait = False
-                    await asyncio.sleep(SYSTEM_RANDOM.uniform(0, min(timeout, _RECONNECT_SPREAD_SECONDS)))
                 await backoff.wait()
 
     async def call_preferred(
@@ -276,7 +275,8 @@ def _rotate_best_endpoints(endpoints: list[Endpoint], rotation: int) -> list[End
 
 
 def _is_busy(error: VolaryError) -> bool:
-    return isinstance(error, RefusalError) and error.reason is Reason.RATE_LIMITED
+    is_rate_limited = isinstance(error, RefusalError) and error.reason is Reason.RATE_LIMITED
+    return is_rate_limited or isinstance(error, HandshakeRefusedError)
 
 
 def _is_final_refusal(error: VolaryError) -> bool:

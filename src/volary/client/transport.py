@@ -37,6 +37,8 @@ MIN_RESUMABLE_SIZE = 2**16
 
 _SAMPLES_PER_TIMEOUT = 4
 _KEEPALIVE_SECONDS = 70.0
+_MIN_HANDSHAKE_QUEUE_SECONDS = 0.4
+"""A busy replica closes a connection later than this, and a TCP proxy in front of a stopped one sooner."""
 _TCP_INFO = struct.Struct("=24xI40xI48xQQ")
 """`tcpi_unacked`, `tcpi_rtt`, `tcpi_bytes_acked` and `tcpi_bytes_received` in Linux's `struct tcp_info`."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
@@ -51,7 +53,7 @@ class StallError(UnavailableError):
 
 
 class HandshakeRefusedError(UnavailableError):
-    """The server closed the connection during the TLS handshake, as a replica does when too many are queued."""
+    """The server closed the connection after its TLS handshake had waited, as a replica does when many are queued."""
 
 
 @dataclass(slots=True)
@@ -295,6 +297,7 @@ class Transport:
     async def _send_through(
         self, proxy: URL | None, url: str, request: Request, stall_timeout: float, connected: asyncio.Event
     ) -> bytes:
+        start_time = time.monotonic()
         progress_path = None if proxy is None else request.progress_path
         stall_timeout *= _POLLED_STALL_FACTOR if progress_path else 1
         try:
@@ -329,7 +332,9 @@ class Transport:
             if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
                 raise UnavailableError("connection refused") from error
             if isinstance(error, aiohttp.ClientConnectorError) and isinstance(error.os_error, ConnectionResetError):
-                raise HandshakeRefusedError("the server closed the connection during the TLS handshake") from error
+                is_busy = time.monotonic() - start_time >= _MIN_HANDSHAKE_QUEUE_SECONDS
+                error_type = HandshakeRefusedError if is_busy else UnavailableError
+                raise error_type("the server closed the connection during the TLS handshake") from error
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
     async def _poll_progress(self, url: str, request: Request, watchdog: _Watchdog, stall_timeout: float) -> None:
