@@ -19,4 +19,4 @@ clients send no probes. Hedging the idle call would repeat the upload at an over
 
 **Cost.** One empty request to each replica, at most every 4 s while a call is idle. A process sends none before its first upload.
 
-**Test.** `tests/client/test_liveness.py`.
+**Test.** `tests/client/test_paused_replicas.py`. The [race](../failover-policy.md) has since replaced the probes.
