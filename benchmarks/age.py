@@ -50,6 +50,8 @@ from volary.testbed.network import ShapedNetwork, enter_private_network
 
 REPLICA_COUNT = 3
 TIMEOUT_SECONDS = 1800
+RETENTION = RetentionConfig(update_versions=0)
+"""The synthetic updates have no payloads."""
 HOT_PATTERNS = ("blobs/chain/*", "blobs/packs/*", "index.sqlite*", "checkpoint")
 
 
@@ -89,7 +91,7 @@ class AgedStore(contextlib.ExitStack):
                 self.directory, [site.address for site in self.sites], FIRST_PORT, 100_000, options.trainer_count
             )
         self.paths = [self.directory / f"replica{index}.toml" for index in range(REPLICA_COUNT)]
-        self.configs = [replace(load_config(path, StoreConfig), retention=RetentionConfig()) for path in self.paths]
+        self.configs = [replace(load_config(path, StoreConfig), retention=RETENTION) for path in self.paths]
         for path, config in zip(self.paths, self.configs, strict=True):
             save_config(path, config)
         self.run = Run(self.directory)

@@ -9,7 +9,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
-from volary.concurrency import RETRYABLE_ERRORS, map_concurrently
+from volary.concurrency import RETRYABLE_ERRORS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.durability import VersionRange
@@ -123,10 +123,16 @@ class Archiver:
         writer = SegmentWriter(self._segments.directory, ordinal, manifests, encode_manifests(manifests))
         for block_index in range(manifests.block_count):
             names = [manifests.record_hashes[position] for position in manifests.list_positions(block_index)]
-            records = await map_concurrently(self._chain.read_blob, names, concurrency=2)
+            records = await self._read_records(names)
             await writer.add_block(await asyncio.to_thread(encode_block, records), records)
         await writer.write_files()
         return manifests.segment
+
+    async def _read_records(self, names: Sequence[str]) -> list[bytes]:
+        """One call of a thread reads all local ones, since each call waits for the event loop."""
+        directory = self._blobs.directory
+        records = await asyncio.to_thread(lambda: [directory.read_blob(BlobKind.CHAIN, name) for name in names])
+        return [record or await self._chain.read_blob(name) for name, record in zip(names, records, strict=True)]
 
     async def _trim_hot_set(self, catalog: Catalog) -> None:
         # A trainer reads the manifest of version 1 at its start.
