@@ -68,6 +68,10 @@ async def wait_for_state(cluster, index, state):
     await wait_until(lambda: cluster.replicas[index].get_health().state == state)
 
 
+async def wait_for_hot_versions(replica, history, expected):
+    await wait_until(lambda: [version for version, item in history.items() if is_hot(replica, item[0])] == expected)
+
+
 def flip_byte(path, offset):
     content = bytearray(path.read_bytes())
     content[offset] ^= 1
@@ -77,7 +81,7 @@ def flip_byte(path, offset):
 async def test_archived_versions_give_the_same_answers(tmp_path):
     async with start_aged_cluster(tmp_path, 1, head_version=39) as (cluster, history):
         for index, replica in cluster.replicas.items():
-            assert [version for version, item in history.items() if is_hot(replica, item[0])] == [0, 36, 37, 38, 39]
+            await wait_for_hot_versions(replica, history, [0, 36, 37, 38, 39])
             client = await cluster.connect(cluster.admin_id, index)
             assert await read_history(client, 39) == history
             assert (await client.get_outcome(UNKNOWN_ID)).state is UpdateState.UNKNOWN
@@ -294,7 +298,7 @@ async def test_packed_chain_is_archived_once_the_roster_requires_certificates(tm
             await cluster.restart_replica(0, RETENTION, "verified_head")
         replica = cluster.replicas[0]
         await wait_until_archived(cluster, history[11][0])
-        assert [version for version, item in history.items() if is_hot(replica, item[0])] == [0, 12, 13, 14, 15]
+        await wait_for_hot_versions(replica, history, [0, 12, 13, 14, 15])
         await wait_until(lambda: not replica.get_health().inventory.unarchived_count)
         assert not await has_backlog()
         await cluster.restart_replica(0, RETENTION, "blobs/packs/locations.sqlite")

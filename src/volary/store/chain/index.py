@@ -326,7 +326,7 @@ class ChainIndex:
         if 0 < database.count_versions() <= self._ledger.view.control.epoch:
             # A manifest does not name its parent's number, so the walk cannot stop at a version before the gap.
             await self._run_write(lambda: database.delete_versions(0))
-        catalog, head_version = self.segments.catalog, version
+        catalog, head_version, is_long_walk = self.segments.catalog, version, not database.count_versions()
         await self._save_archived_version(catalog)
         while manifest_hash != catalog.last_hash:
             if manifest_hash is None or version <= catalog.last_version:
@@ -334,9 +334,8 @@ class ChainIndex:
             if database.get_hash(version, catalog.last_segment) == manifest_hash:
                 break
             max_count = max(1, version + 1 - max(database.count_versions(), catalog.last_version + 1))
-            if version >= catalogs.SEGMENT_VERSION_COUNT - 1 and (
-                max_count >= catalogs.SEGMENT_VERSION_COUNT or not database.count_versions()
-            ):
+            is_long_walk |= max_count >= catalogs.SEGMENT_VERSION_COUNT
+            if is_long_walk and version >= catalogs.SEGMENT_VERSION_COUNT - 1:
                 await self._find_checkpoint(head_version, manifest_hash, page)
             if catalog.segments != self.segments.catalog.segments:
                 return False

@@ -1,7 +1,7 @@
 """The archive's lookup index: sorted runs that map an update ID or a blob's hash to its version. Every call blocks.
 
 A run covers 1, 8, 64, 512 or 4,096 consecutive segments, and eight runs merge into one of the next size. So a lookup
-reads two pages from each of at most 28 runs, and from one more per 4 million versions, and holds nothing in memory.
+makes three reads in each of at most 28 runs, and in one more per 4 million versions, and holds nothing in memory.
 
 An entry is a 64-bit integer: 42 bits of the name, 12 of the segment's ordinal and 10 of the version's position in it.
 A file is the number of bucket bits, the offset of each bucket and of the end, and the buckets. A bucket is its entries
