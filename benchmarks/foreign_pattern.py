@@ -37,10 +37,10 @@ FALSE_POSITIVE_RATE = 0.01
 
 @functools.cache
 def select_pattern_values(generator):
-    """Return the top 7% of the values of three columns that every bank has."""
+    """Return the top 5% of the values of the three columns, besides the amount, that are least often missing."""
     columns = generator.generate_test_columns(100_000)[0]
-    names = [name for name in generator.schema.numeric_columns if not np.isnan(columns[name]).any()]
-    return {name: np.sort(columns[name])[-7000:] for name in names[-3:]}
+    names = sorted(generator.schema.numeric_columns, key=lambda name: np.isnan(columns[name]).sum())[1:4]
+    return {name: columns[name][columns[name] >= np.nanquantile(columns[name], 0.95)] for name in names}
 
 
 def add_pattern(generator, columns, rows, rng):
