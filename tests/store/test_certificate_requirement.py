@@ -46,9 +46,7 @@ async def wait_for_heartbeats(cluster):
 
 async def test_unsigned_update_is_merged_if_it_precedes_the_requirement_and_refused_after_it(cluster):
     update_id = await submit_unsigned_update(cluster, cluster.trainer_ids[3], 0)
-    await wait_until(
-        lambda: all(item.confirmations.payloads.find_location(update_id) for item in cluster.replicas.values())
-    )
+    await wait_until(lambda: all(item.confirmations.is_stored(update_id) for item in cluster.replicas.values()))
     await wait_for_heartbeats(cluster)
     await require_certificates(cluster)
     await cluster.commit_versions()

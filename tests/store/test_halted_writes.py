@@ -21,7 +21,7 @@ def witness_kind(request):
 
 @pytest.fixture
 async def halted_cluster(tmp_path, witness_kind):
-    async with Cluster(tmp_path) as cluster:
+    async with Cluster(tmp_path, storage_node_count=1) as cluster:
         await cluster.commit_versions()
         await (await cluster.connect(cluster.admin_id)).pin_version(1)
         if witness_kind == "head after a restart":
@@ -39,7 +39,7 @@ async def halted_cluster(tmp_path, witness_kind):
 
 async def test_every_writing_route_is_refused(halted_cluster):
     cluster, replica = halted_cluster, halted_cluster.replicas[0]
-    member_ids = (cluster.admin_id, AGGREGATOR_ID, cluster.trainer_ids[0])
+    member_ids = (cluster.admin_id, AGGREGATOR_ID, cluster.trainer_ids[0], cluster.storage_specs[0].member_id)
     clients = {cluster.consortium.roster.members[key].role: await cluster.connect(key, timeout=0) for key in member_ids}
     groups = _create_route_groups(replica, Metrics(replica.status_reporter.get_status))
     routes = [route for group in groups for route in group.list_routes() if route.method != "GET"]
