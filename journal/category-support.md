@@ -44,6 +44,9 @@ the absence of a popular merchant a signal, and would never teach a safe categor
 k is 1% of the trainer's frauds, from 5 to 10. A withheld row is still read, so other banks' knowledge of it is used. Rows that the trigger defence writes into records are sent.
 The other layers' gradients still depend on a withheld row's values, summed over thousands of records. No attack on that was tried.
 
+On seed 2 of `clusters`, which was not tuned on, the attack fell from 77% to 18%, against 17% from the other banks and 14% from popularity. AUPRC was 85.4 and 85.0, and slow recall 78 in both.
+On streams of 24 trainers with k = 5 (`payments` and `issuers`, seeds 930 and 931), the share of central changed by -0.4 to +0.5 points and slow recall by at most 1. On `issuers` 930, 7 of 12 banks held 80% of central instead of 9.
+
 One gain was not expected: a consortium of mostly tiny banks [no longer declines](bugs/small-consortia-decline.md).
 
 ## PyTorch

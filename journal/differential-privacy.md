@@ -55,7 +55,7 @@ One core sums 230,000 records a second at 1M parameters and 13,000 at 50M, where
 | Full length, and the embeddings' weight in the clipping 8 instead of 3 | 70.0 |
 | Twice the layers' norm, embeddings 3 instead of 2 | 72.6 |
 | Three times, embeddings 6 | 72.2 |
-| Twice, embeddings 5, weight 1.5 (chosen) | 73.6 |
+| Twice, embeddings 5, weight 1.5 | 73.6 |
 
 **Wrong guess:** that noise would be the limit, so that steps should be short. At these sizes it cost 0.9 points, and short steps cost 3.1.
 
@@ -68,12 +68,22 @@ One core sums 230,000 records a second at 1M parameters and 13,000 at 50M, where
 | `payments` 931, the noise of only 24 trainers | | 62.2 | 85, 79 |
 | `payments` 930, **1,200 trainers with their own noise**, 600 s, 19,000 frauds | 63.6 | **55.9** | 60, 63 |
 
-The last row misses the goal of 95% with 88%, and the filter rejected 4.6% of its honest updates. FULLSIZE
+The last row misses the goal of 95% with 88%, and the filter rejected 4.6% of its honest updates. The smaller runs had flattered it, since each of their trainers had a seventh of the real noise.
+Four more runs of 1,200 trainers had a lifetime of 300 s, at which the trainer without privacy has 58.9. Seed 930 was thus tuned on too.
+
+| Change | AUPRC | Honest updates rejected |
+|---|---|---|
+| Almost no noise | 59.3 | 1.6% |
+| Embeddings' norm 2 (**the default**) | 54.9 | 1.4% |
+| Norm 3, and only the 300 rows with the largest running noisy sum | 53.8 | 2.5% |
+| That with half of every norm | 54.4 | 1.9% |
+
+So at full size the noise is the limit after all, and the result is 93%. Selecting rows from earlier noisy sums gained nothing. The tables above this one have an embeddings' norm of 5.
 
 A real lifetime has far more updates than a simulation. With the noise of 24 trainers, five times the updates gave 58.8 instead of 62.2, because the rule's rate had long been at its final value. Steps that stay at full length
 down to a share of 1/7,000 gave 62.4. The default of 30 days has 150 times more updates again, and was not simulated.
 
-All these runs precede the change that keeps the rule's rate high for longer with more records.
+All these runs precede the change that keeps the rule's rate high for longer with more records. After it, `payments` 931 gave 69.8 without privacy and 68.5 with it, at a norm of 5.
 
 ## Canary audit
 
@@ -90,6 +100,11 @@ The Opacus path has only a test of its noise's deviation, its sampling rates and
 | None: the attackers train honestly | 76.9 | 93.7 | | 4.3 s |
 | `label_flip` | 76.5 | 93.6 | 0.65 | 4.1 s |
 | `sign_flip` | 75.0 | 93.2 | 0.22 | 4.2 s |
+| None, with the final constants and rule | 72.5 | 93.5 | | 4.3 s |
+| `sign_flip`, likewise | 71.6 | 93.3 | 0.20 | 3.8 s |
+
+The first three rows have an embeddings' norm of 5. It probably suits these 20 trainers better, on data where merchants matter. The default is the one that was best at the brief's size, though the
+runs of norm 5 and 2 there had different lifetimes.
 
 This is the easy regime. Over 30 days one honest update is mostly noise, by an estimated factor of 15 or more, and an attacker's of the same norm is all signal. Promise 4 was not measured there, and should not be
 assumed. There is also no trigger defence and no alarm from holdouts.

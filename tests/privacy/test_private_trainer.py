@@ -158,14 +158,20 @@ def test_ledger_keeps_its_policy(cluster, clock):
         pass
 
 
-def test_holdout_is_not_scored(cluster, clock):
+@pytest.mark.parametrize("policy", [None, POLICY])
+def test_holdout_is_scored_only_without_a_policy(cluster, clock, policy):
     calls = []
-    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+    with RecordedTrainer(cluster, privacy=policy) as trainer:
         trainer.set_holdout(np.arange(100.0)[:, None], np.arange(100) % 2, lambda rows: calls.append(1) or rows[:, 0])
         calls.clear()
-        for _ in range(20):
-            submit_step(trainer, clock)
-    assert not calls
+        while trainer.synchronize() < (40 if policy else 1000) and not calls:
+            if policy:
+                submit_step(trainer, clock)
+            else:
+                trainer.flat += 1
+                trainer.submit()
+                trainer.flush()
+    assert bool(calls) == (policy is None)
 
 
 @pytest.fixture

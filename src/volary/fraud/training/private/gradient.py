@@ -21,7 +21,7 @@ EMBEDDING_WEIGHT = 1.5
 """The embeddings get this much more of a record's norm than their gradient has."""
 RELATIVE_NORM = 0.2
 """Of a layer's step of full length, relative to the layer's weights in version 0."""
-EMBEDDING_NORM = 5.0
+EMBEDDING_NORM = 2.0
 FULL_STEP_COUNT = 7000
 """A step with less than this share of the budget is shorter, so that the sum of all noise is the same at any pace."""
 
