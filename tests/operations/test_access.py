@@ -67,6 +67,7 @@ ALLOWED_ROLES = {
     ("GET", f"/v1/peer/history/{NAME}/8"): {Role.REPLICA},
     ("GET", "/v1/peer/checkpoint/0"): {Role.REPLICA},
     ("GET", f"/v1/peer/segments/{NAME}/0"): {Role.REPLICA},
+    ("GET", f"/v1/peer/locations/{NAME}"): {Role.REPLICA},
     ("GET", "/v1/peer/health"): {Role.REPLICA},
     ("GET", "/v1/peer/contacts"): {Role.REPLICA},
     ("GET", "/v1/peer/roster"): {Role.REPLICA},
