@@ -38,6 +38,7 @@ run_without_cohesion_limit = create_step(
 )
 run_without_alignment_limit = create_step({f"{DECISION}.compute_alignment_factors": np.ones_like})
 run_without_conflict = create_step({f"{DECISION}.record_conflicts": lambda *_: None})
+run_without_persistence = create_step({f"{DECISION}.record_persistence": lambda *_: None})
 run_without_response = create_step({f"{DECISION}.score_responses": lambda responses, *_: np.zeros_like(responses)})
 run_without_rare_entry_limit = create_step(NO_RARE_ENTRY_LIMIT)
 run_with_previous_filter = create_step({"rule8.rule.filter_updates": filter_like_rule_version_7, **NO_RARE_ENTRY_LIMIT})

@@ -35,8 +35,8 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "b51f9c4124de1c57",
-        "unfiltered": "890016e2f22ad266",
+        "default": "48b2dae4b8420d57",
+        "unfiltered": "496b1718a3057969",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",
         "trimmed_mean": "7815f76e8d3548ea",

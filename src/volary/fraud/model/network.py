@@ -197,13 +197,18 @@ class FraudModel:
         for start in range(0, len(dataset), _SCORING_ROW_COUNT):
             yield self.encode_inputs(dataset, slice(start, start + _SCORING_ROW_COUNT))
 
+    @property
+    def score_offset(self) -> float:
+        """A score is the last layer's output plus this."""
+        max_offset = MAX_LOWEST_SCORE - self.layers[-1][0].item() if self.is_output_non_negative else math.inf
+        return min(SCORE_OFFSET, max_offset)
+
     def score_chunks(self, chunks: Iterable[EncodedInputs]) -> Floats:
         """Return one score per row. A model whose weights overflow gives NaN or infinite scores."""
         with np.errstate(over="ignore", invalid="ignore"):
             outputs = [self.compute_activations(*chunk)[-1][:, 0] for chunk in chunks]
             scores = np.concatenate([np.empty(0, np.float32), *outputs], dtype=np.float32)
-            max_offset = MAX_LOWEST_SCORE - self.layers[-1][0].item() if self.is_output_non_negative else math.inf
-            scores += min(SCORE_OFFSET, max_offset)
+            scores += self.score_offset
         return scores
 
     def compute_scores(self, dataset: Dataset) -> Floats:

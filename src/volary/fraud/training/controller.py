@@ -1,5 +1,6 @@
 """What the reference trainer adds to plain optimizer steps when they are to be merged with other banks' work."""
 
+from volary.fraud.training.anchoring import MIN_RECORD_COUNT, RowAnchor
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.update import UpdateBuilder
 
@@ -10,6 +11,8 @@ class UpdateController:
     def __init__(self, optimizer: LocalOptimizer) -> None:
         self._optimizer = optimizer
         self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
+        self._anchor: RowAnchor | None = None
+        self._start_step_count = optimizer.step_count
 
     def set_trainer_count(self, trainer_count: int) -> None:
         """Set the number of trainers that share the weight decay."""
@@ -18,11 +21,25 @@ class UpdateController:
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
         self._optimizer.update = self._builder
+        self._start_step_count = self._optimizer.step_count
 
     def finish_update(self) -> None:
         """Complete the local work in the model."""
+        optimizer = self._optimizer
         self._builder.finish_update()
-        self._optimizer.update = None
+        optimizer.update = None
+        if self._is_anchoring():
+            if self._anchor is None or self._anchor.sampler is not optimizer.sampler:
+                self._anchor = RowAnchor(optimizer.model, optimizer.sampler)
+            rows, steps = self._anchor.compute_row_steps()
+            optimizer.model.embedding[rows] -= steps
+
+    def _is_anchoring(self) -> bool:
+        """A model without weight decay was trained elsewhere, and may depend on the categories of single banks."""
+        optimizer = self._optimizer
+        has_work = optimizer.step_count > self._start_step_count
+        has_records = len(optimizer.sampler.legitimate_rows) >= MIN_RECORD_COUNT
+        return has_work and has_records and optimizer.has_weight_decay and optimizer.model.embedding.size > 0
 
     def discard_work(self) -> None:
         """Forget the recorded steps and Adam's moments, which would bring discarded work back."""

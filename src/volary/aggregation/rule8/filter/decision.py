@@ -1,7 +1,6 @@
 """Turns the summaries of a buffer's updates into their bounds and weights.
 
-The summaries are each tensor's norm and peak, and then the sketches of the bounded updates. The state has the format
-of rule version 7, whose field `direction_penalty` now holds the conflict penalty.
+The summaries are each tensor's norm and peak, and then the sketches of the bounded updates.
 """
 
 from typing import NamedTuple
@@ -18,9 +17,11 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
 from volary.aggregation.rule8.filter.conflict import record_conflicts
 from volary.aggregation.rule8.filter.limits import compute_alignment_factors, compute_cohesion_factors
+from volary.aggregation.rule8.filter.persistence import compute_persistence_factors, record_persistence
 from volary.aggregation.rule8.filter.similarity import compare_balanced_updates, compute_statistics, count_copies
-from volary.aggregation.state import RuleState, decode_state, encode_histories, read_histories
-from volary.aggregation.trust import MAX_PENALTY, Weighting, compute_trusts, compute_votes, compute_weights
+from volary.aggregation.rule8.filter.state import FilterState, decode_filter_state, encode_persistence, read_persistence
+from volary.aggregation.state import encode_histories, read_histories
+from volary.aggregation.trust import MAX_PENALTY, MIN_WEIGHT, Weighting, compute_trusts, compute_votes, compute_weights
 from volary.protocol.encoding import encode_object
 
 
@@ -40,22 +41,27 @@ def filter_updates(
 ) -> FilterResult:
     """`encoded_state` is the parent's `FilterResult.state`, the state of an earlier rule version, or empty."""
     batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
-    state = decode_state(encoded_state, len(inputs.roster_trainers), byzantine_count)
+    state = decode_filter_state(encoded_state, len(inputs.roster_trainers), byzantine_count)
     histories = read_histories(state, inputs.trainers)
+    persistence = read_persistence(state, histories["key"])
     arrivals = measure_arrivals(state, histories["clock"], inputs.byzantine_count)
     boosts = compute_boosts(arrivals, record_weights)
     if is_filtering:
         bounds = compute_bounds(batch, arrivals.masses, boosts, byzantine_count, state.typical_values)
-        weighting, state = _weight_updates(inputs, state, histories, arrivals, bounds, boosts, record_weights)
+        weighting, state = _weight_updates(
+            inputs, state, histories, persistence, arrivals, bounds, boosts, record_weights
+        )
     else:
         bounds, weighting = skip_bounds(batch, boosts), Weighting(np.ones(batch.update_count), {})
     histories["clock"] = arrivals.clock
+    trainer_rows = encode_histories(state, histories, inputs.roster_trainers)
     state = replace(
         state,
         clock=arrivals.clock,
         round_length=arrivals.round_length,
         elapsed_rounds=state.elapsed_rounds + arrivals.round_share,
-        trainer_rows=encode_histories(state, histories, inputs.roster_trainers),
+        trainer_rows=trainer_rows,
+        persistence_rows=encode_persistence(state, histories["key"], persistence, trainer_rows),
         typical_values=bounds.typical_values or state.typical_values,
     )
     return FilterResult(arrivals, bounds, *weighting, state.elapsed_rounds, encode_object(state))
@@ -63,22 +69,24 @@ def filter_updates(
 
 def _weight_updates(
     inputs: RuleInput,
-    state: RuleState,
+    state: FilterState,
     histories: NDArray[np.void],
+    persistence: NDArray[np.uint16],
     arrivals: Arrivals,
     bounds: Bounds,
     boosts: Table,
     record_weights: Table,
-) -> tuple[Weighting, RuleState]:
-    """Add this buffer's evidence to `histories` in place, and to the returned state."""
+) -> tuple[Weighting, FilterState]:
+    """Add this buffer's evidence to `histories` and `persistence` in place, and to the returned state."""
     byzantine_count = inputs.seal.max_byzantine_count
     comparison = compare_balanced_updates(inputs, bounds, boosts * arrivals.masses, state.references)
     norms = bounds.relative_norms / boosts
     spent_shares = norms / arrivals.masses
-    trusts = compute_trusts(histories, state.elapsed_rounds)
+    trusts = _compute_trusts(histories, persistence, state.elapsed_rounds)
     copy_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
     if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
-        return compute_weights(trusts, copy_factors, byzantine_count), state
+        limits = [copy_factors, compute_persistence_factors(persistence)]
+        return compute_weights(trusts, np.min(limits, axis=0), byzantine_count), state
 
     votes = compute_votes(trusts, norms, byzantine_count)
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
@@ -91,14 +99,22 @@ def _weight_updates(
 
     influences = np.maximum(record_weights, 1.0) * boosts
     alignments, spread = score_alignment(comparison, votes, influences, state.alignment_spread, arrivals.round_share)
+    alignment_ratios = 2 * alignments + 1
+    oppositions = statistics.oppositions / np.sqrt(boosts)
+    record_persistence(persistence, oppositions, alignment_ratios, norms, arrivals.intervals)
     limits = [
         copy_factors,
         compute_cohesion_factors(statistics, byzantine_count),
-        compute_alignment_factors(alignments),
+        compute_alignment_factors(alignment_ratios),
+        compute_persistence_factors(persistence),
     ]
     weighting = compute_weights(
-        compute_trusts(histories, state.elapsed_rounds), np.min(limits, axis=0), byzantine_count
+        _compute_trusts(histories, persistence, state.elapsed_rounds), np.min(limits, axis=0), byzantine_count
     )
     merged_votes = weighting.weights * norms * record_weights
     references = add_reference(comparison, state.references, histories, arrivals, merged_votes)
     return weighting, replace(state, references=references, alignment_spread=spread)
+
+
+def _compute_trusts(histories: NDArray[np.void], persistence: NDArray[np.uint16], elapsed_rounds: float) -> Table:
+    return compute_trusts(histories, elapsed_rounds) * (compute_persistence_factors(persistence) >= MIN_WEIGHT)

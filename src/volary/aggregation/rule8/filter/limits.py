@@ -19,9 +19,9 @@ def compute_cohesion_factors(statistics: Statistics, byzantine_count: int) -> Ta
     return _limit_excess(statistics.cohesions, 1 / max(byzantine_count, 1))
 
 
-def compute_alignment_factors(alignment_scores: Table) -> Table:
+def compute_alignment_factors(alignment_ratios: Table) -> Table:
     """Limit a trainer that keeps asking for more of the model's recent movement."""
-    return _limit_excess((2 * alignment_scores + 1) / TOLERATED_ALIGNMENT_RATIO, MIN_ALIGNMENT_FACTOR)
+    return _limit_excess(alignment_ratios / TOLERATED_ALIGNMENT_RATIO, MIN_ALIGNMENT_FACTOR)
 
 
 def _limit_excess(ratios: Table, min_factor: float) -> Table:
