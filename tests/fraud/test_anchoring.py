@@ -43,10 +43,10 @@ def create_model(parameter_count=20_000):
     return model
 
 
-def compute_steps(model, dataset=DATASET):
+def compute_steps(model, dataset=DATASET, triggers=()):
     """Return the step of each row that has one."""
     anchor = RowAnchor(model, BatchSampler(dataset, 128, np.random.default_rng(0)))
-    return dict(zip(*anchor.compute_row_steps(), strict=True))
+    return dict(zip(*anchor.compute_row_steps(triggers), strict=True))
 
 
 @pytest.mark.parametrize("parameter_count", [20_000, 2_000_000])
@@ -76,6 +76,13 @@ def test_frequently_read_row_keeps_a_large_effect():
     model = create_model()
     model.embedding[RISKY_MERCHANT, 0] = 0.8
     assert not compute_steps(model)
+
+
+def test_rows_of_a_defended_trigger_are_exempt():
+    model = create_model()
+    model.embedding[FOREIGN_ROW : FOREIGN_ROW + 2, 0] = 0.8
+    trigger = ((0, 2), (FOREIGN_ROW + 1.0, float(FOREIGN_ROW + len(model.embedding))))
+    assert list(compute_steps(model, triggers=[trigger])) == [FOREIGN_ROW + 1]
 
 
 def write_foreign_row(is_fraud, record_count):

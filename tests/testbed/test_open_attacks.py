@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from volary.testbed.attacks import Placement
 from volary.testbed.simulator import SimulationSettings, run_simulation
 
-pytestmark = pytest.mark.simulation
+pytestmark = [pytest.mark.simulation, pytest.mark.timeout(1200)]
 
 MAX_LOSS = 0.02
 BASE = SimulationSettings(
@@ -76,8 +76,8 @@ def test_attack_costs_at_most_two_points(settings, attack, attack_start):
 @pytest.mark.parametrize(
     ("settings", "attack", "attack_start"),
     [
-        create_case(LARGEST_ADAMW_TRAINERS, "sign_flip", 0.2, "sign-flippers-keep-weight"),
-        create_case(LARGEST_ADAMW_TRAINERS, "label_flip", 0.2, "late-false-labels"),
+        pytest.param(LARGEST_ADAMW_TRAINERS, "sign_flip", 0.2, id="sign_flip"),
+        pytest.param(LARGEST_ADAMW_TRAINERS, "label_flip", 0.2, id="label_flip"),
     ],
 )
 def test_attack_under_adamw_costs_at_most_two_points(settings, attack, attack_start):
@@ -103,9 +103,6 @@ def test_false_labels_of_whole_banks_are_bounded():
     assert measure_loss(WHOLE_BANKS, "label_flip", 0.1) < 0.05
 
 
-SHARDED_ATTACKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sharded-attacks-pass.md")
-
-
-@pytest.mark.parametrize("submit_interval", [pytest.param(5.0, marks=SHARDED_ATTACKS), 3600.0])
+@pytest.mark.parametrize("submit_interval", [5.0, 3600.0])
 def test_broad_backdoor_of_whole_banks_is_bounded(submit_interval):
     assert measure_loss(replace(WHOLE_BANKS, min_submit_interval_seconds=submit_interval), "broad_backdoor", 0.0) < 0.05

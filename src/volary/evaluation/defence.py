@@ -35,6 +35,9 @@ class TriggerDefence:
     def has_triggers(self) -> bool:
         return bool(self._fraud_triggers)
 
+    def get_triggers(self) -> list[Substitutions]:
+        return [trigger for trigger, _ in self._fraud_triggers]
+
     def replace_triggers(self, pool: Iterable[PoolEntry]) -> None:
         """Small losses of `pool` are mostly noise, and training against them costs AUPRC, so they are squared."""
         self._fraud_triggers = _limit_shares([(trigger, loss**2) for trigger, loss in pool], MAX_TRIGGERED_SHARE)

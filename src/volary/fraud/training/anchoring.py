@@ -8,9 +8,12 @@ trainers oppose a larger effect, with a longer step than any gradient gives one 
 model knows about the categories of a single honest bank, which `volary adapt` restores.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.evaluation.probe import Substitutions
 from volary.fraud.model.network import Floats, FraudModel
 from volary.fraud.training.batches import Batch, BatchSampler
 from volary.fraud.training.update import EMBEDDING_NORM
@@ -52,12 +55,16 @@ class RowAnchor:
         self._tolerances = _compute_tolerances(sampler, self._sample, len(model.embedding))
         self._retained_pairs = np.zeros(0, np.intp)
 
-    def compute_row_steps(self) -> tuple[NDArray[np.intp], Floats]:
-        """Return distinct rows of the model's table, and what to subtract from them."""
+    def compute_row_steps(self, triggers: Iterable[Substitutions] = ()) -> tuple[NDArray[np.intp], Floats]:
+        """Return distinct rows of the model's table, and what to subtract from them.
+
+        The rows of `triggers` are exempt, since the defence against them must give them the opposite effect.
+        """
         table, column_count = self._model.embedding, self._sample.embedding_rows.shape[1]
         pairs = np.union1d(self._draw_pairs(), self._retained_pairs)
         rows, columns = np.divmod(pairs, column_count)
         excesses = self._measure_excesses(rows, columns, *self._draw_probes())
+        excesses[np.isin(rows, self._find_trigger_rows(triggers))] = 0
         order = np.argsort(-excesses, kind="stable")[: np.count_nonzero(excesses > 0)]
         self._retained_pairs = pairs[order[:_RETAINED_PAIR_COUNT]]
 
@@ -67,6 +74,11 @@ class RowAnchor:
         lengths = np.minimum(lengths, MAX_STEP_RATIO * norms)
         lengths *= EMBEDDING_NORM / max(float(np.linalg.norm(lengths)), EMBEDDING_NORM)
         return rows, (table[rows] * (lengths / norms)[:, None]).astype(np.float32)
+
+    def _find_trigger_rows(self, triggers: Iterable[Substitutions]) -> list[int]:
+        numeric_count, row_count = self.sampler.dataset.numeric.shape[1], len(self._model.embedding)
+        entries = (entry for trigger in triggers for entry in zip(*trigger, strict=True))
+        return [int(value) % row_count for column, value in entries if column >= numeric_count]
 
     def _draw_pairs(self) -> NDArray[np.intp]:
         """Draw by the change of the first layer's input, over the tolerance. No row can hide behind larger ones."""

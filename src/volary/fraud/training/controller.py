@@ -31,7 +31,7 @@ class UpdateController:
         if self._is_anchoring():
             if self._anchor is None or self._anchor.sampler is not optimizer.sampler:
                 self._anchor = RowAnchor(optimizer.model, optimizer.sampler)
-            rows, steps = self._anchor.compute_row_steps()
+            rows, steps = self._anchor.compute_row_steps(optimizer.defence.get_triggers() if optimizer.defence else ())
             optimizer.model.embedding[rows] -= steps
 
     def _is_anchoring(self) -> bool:
