@@ -4,7 +4,8 @@ import heapq
 
 import pytest
 
-from volary.protocol.errors import RefusalError
+from volary.protocol.errors import Reason, RefusalError
+from volary.storage import admission
 from volary.storage.admission import TARGET_SCATTER_SECONDS, UploadPacer
 
 SIZE = 1_000_000
@@ -13,7 +14,7 @@ SIZE = 1_000_000
 def simulate_overload(initial_rate, capacity, unused_share=0):
     """Offer ten times `capacity`. Return the share of it that is used, and the longest scatter, in the last 100 s."""
     now, busy_until, events, durations, admitted_count = 0.0, 0.0, [], [], 0
-    pacer = UploadPacer(initial_rate, lambda: now)
+    pacer, next_time = UploadPacer(initial_rate, lambda: now), 0.0
     for index in range(round(300 * 10 * capacity / SIZE)):
         offer_time = index * SIZE / capacity / 10
         while events and events[0][0] <= offer_time:
@@ -25,13 +26,12 @@ def simulate_overload(initial_rate, capacity, unused_share=0):
                 pacer.record_scatter(now - start_time, SIZE)
                 durations += [now - start_time] * (now > 200)
         now = offer_time
-        try:
-            delay = pacer.reserve_bytes(SIZE)
-        except RefusalError:
+        if now < next_time:
             continue
+        next_time = now + pacer.reserve_bytes(SIZE)
         admitted_count += 1
         if admitted_count % 4 >= 4 * unused_share:
-            heapq.heappush(events, (now + delay, -1))
+            heapq.heappush(events, (now + 0.1, -1))
     return len(durations) * SIZE / capacity / 100, max(durations)
 
 
@@ -47,7 +47,19 @@ def test_the_rate_does_not_rise_while_it_limits_nothing():
     now = 0.0
     pacer = UploadPacer(30e6, lambda: now)
     for _ in range(100):
-        assert pacer.reserve_bytes(SIZE) == 0
+        pacer.reserve_bytes(SIZE)
         now += 1
         pacer.record_scatter(0.1, SIZE)
     assert pacer.bytes_per_second < 1.25 * 30e6
+
+
+async def test_a_trainer_is_refused_after_the_hold_and_uses_no_share(monkeypatch):
+    monkeypatch.setattr(admission, "ADMISSION_HOLD_SECONDS", 0.01)
+    now = 0.0
+    pacer = UploadPacer(SIZE / 1000, lambda: now)
+    await pacer.wait_for_admission(SIZE)
+    with pytest.raises(RefusalError) as error:
+        await pacer.wait_for_admission(SIZE)
+    assert error.value.reason is Reason.RATE_LIMITED
+    now = 1000.0
+    await pacer.wait_for_admission(SIZE)

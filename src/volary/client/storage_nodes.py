@@ -51,24 +51,34 @@ class StorageEndpoints:
         attempt: Callable[[str, float], Awaitable[T]],
         timeout: float,
         get_progress: Callable[[], int],
-        is_urgent: bool = False,
+        send_padding: Callable[[str, int], Awaitable[None]] | None = None,
     ) -> T | None:
-        """Like `ReplicaSet.call_any`. Return None if the caller should ask the replicas.
+        """Like `ReplicaSet.call_any`; an upload has `send_padding`. Return None if the caller should ask the replicas.
 
         Busy nodes raise UnavailableError after `timeout`, since the replicas have even less capacity.
         """
-        deadline = time.monotonic() + timeout
+        deadline, busy_urls = time.monotonic() + timeout, set[str]()
+
+        async def call_node(url: str, stall_timeout: float) -> T:
+            try:
+                return await attempt(url, stall_timeout)
+            except RefusalError as error:
+                if error.reason is Reason.RATE_LIMITED:
+                    busy_urls.add(url)
+                raise
+
         for rotation in itertools.count():
             if not self.is_used:
                 break
+            busy_urls.clear()
             try:
                 result = await self.nodes.call_any(
-                    attempt, min(timeout, _TIMEOUT_SECONDS), get_progress, is_urgent=is_urgent, rotation=rotation
+                    call_node, min(timeout, _TIMEOUT_SECONDS), get_progress, bool(send_padding), rotation, send_padding
                 )
             except (RefusalError, IntegrityError):
                 break
             except UnavailableError as error:
-                if not (isinstance(error.__cause__, RefusalError) and error.__cause__.reason is Reason.RATE_LIMITED):
+                if not busy_urls:
                     self._start_bypass(error)
                 elif time.monotonic() >= deadline:
                     raise

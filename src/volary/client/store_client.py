@@ -61,7 +61,7 @@ from volary.protocol.statements import (
     OutcomeStatement,
     StateStatement,
 )
-from volary.protocol.storage import REGISTRATIONS_PATH, Registration, RegistrationResult
+from volary.protocol.storage import ADMISSION_HOLD_SECONDS, REGISTRATIONS_PATH, Registration, RegistrationResult
 from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.protocol.verification import VerificationReports
 from volary.retry import SYSTEM_RANDOM
@@ -195,6 +195,7 @@ class StoreClient:
             request.body_offset = offset
             if is_storage:
                 request.server_fingerprints = self.storage.fingerprints
+                request.wait_seconds = 0.0 if request.progress_path else ADMISSION_HOLD_SECONDS
                 sender = self._storage_upload_path or self._storage_transport
                 return await sender.send_request(url, request, stall_timeout)
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
@@ -218,16 +219,19 @@ class StoreClient:
                     held_size = max(held_size, offset)
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
+        async def send_padding(url: str, padding_size: int) -> None:
+            request = Request("POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0)
+            transport = self._storage_transport if url in self.storage.nodes.urls else self._transport
+            await transport.send_request(url, request, self.replicas.get_abort_timeout())
+
         if header.slice_root and self.storage.is_listed:
             if self.replicas.failure_count != self._witnessed_failure_count:
                 await self.replicas.call_any(self._present_witness_if_due, self.timeout)
             storage_attempt = functools.partial(attempt, is_storage=True)
-            if acknowledgement := await self.storage.call_any(storage_attempt, self.timeout, lambda: held_size, True):
+            if acknowledgement := await self.storage.call_any(
+                storage_attempt, self.timeout, lambda: held_size, send_padding
+            ):
                 return acknowledgement
-
-        async def send_padding(url: str, padding_size: int) -> None:
-            request = Request("POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0)
-            await self._transport.send_request(url, request, self.replicas.get_abort_timeout())
 
         return await self.replicas.call_any(
             attempt, self.timeout, lambda: held_size, is_urgent=True, send_padding=send_padding

@@ -28,6 +28,8 @@ REGISTRATIONS_PATH = "/v1/registrations"
 
 MAX_BATCH_SIZE = 128
 """Of reads, copy orders and registrations."""
+ADMISSION_HOLD_SECONDS = 2.5
+"""How long a node queues a trainer that asks to upload, before it answers `rate_limited`."""
 HOLD_SECONDS = 0.3
 """How long a node holds an inventory query or a step call for which it has no news."""
 

@@ -4,15 +4,15 @@ Overload then waits at the trainers, before a byte of the payload is sent. The r
 takes, so it needs no knowledge of the other nodes' links, and admissions that nobody uses only make it rise.
 """
 
+import asyncio
 import math
 import time
 from collections.abc import Callable
 
 from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.storage import ADMISSION_HOLD_SECONDS
 
 TARGET_SCATTER_SECONDS = 0.8
-MAX_WAIT_SECONDS = 0.8
-"""A client takes a node that is silent for 2 s for dead."""
 MIN_BYTES_PER_SECOND = 100_000
 
 _BURST_SECONDS = 0.2
@@ -31,20 +31,30 @@ class UploadPacer:
         self._error = 0.0
         """By how much the last scatter was faster than TARGET_SCATTER_SECONDS, as a share of it."""
         self._get_time = get_time
+        self._queue = asyncio.Lock()
         self._next_time = self._sample_time = get_time()
 
     @property
     def bytes_per_second(self) -> float:
         return self._base_rate * math.exp(_PROPORTIONAL_GAIN * self._error)
 
+    async def wait_for_admission(self, size: int) -> None:
+        """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests."""
+        try:
+            async with asyncio.timeout(ADMISSION_HOLD_SECONDS), self._queue:
+                if (seconds := self._next_time - self._get_time()) > 0:
+                    await asyncio.sleep(seconds)
+                self.reserve_bytes(size)
+        except TimeoutError:
+            message = f"the node admits {self.bytes_per_second:.0f} bytes a second"
+            raise RefusalError(Reason.RATE_LIMITED, message) from None
+
     def reserve_bytes(self, size: int) -> float:
-        """Return the seconds to wait before the upload, or raise RefusalError."""
+        """Return the seconds until the next upload may begin."""
         now = self._get_time()
         start_time = max(self._next_time, now - _BURST_SECONDS)
-        if start_time - now > MAX_WAIT_SECONDS:
-            raise RefusalError(Reason.RATE_LIMITED, f"the node admits {self.bytes_per_second:.0f} bytes a second")
         self._next_time = start_time + size / self.bytes_per_second
-        return max(0.0, start_time - now)
+        return max(0.0, self._next_time - now)
 
     def record_scatter(self, seconds: float, stored_size: int) -> None:
         """The rate rises only while uploads wait for it. While a long queue drains, it stays near the throughput."""

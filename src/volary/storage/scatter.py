@@ -21,7 +21,7 @@ from volary.store.shards.calls import StorageCalls
 
 MIN_SLOW_SECONDS = 2.0
 _SLOW_FACTOR = 3
-"""A node is slow if it takes this many times as long as half of the nodes, and at least MIN_SLOW_SECONDS."""
+"""A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
 _SLOW_PENALTY_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
@@ -86,7 +86,7 @@ class Scatter:
                 for node_id, _ in writes.values():
                     self._suspend_node(node_id, _SLOW_PENALTY_SECONDS)
                 start_time, slow_time = now, math.inf
-            elif slow_time == math.inf and len(stored_masks) >= len(writes):
+            elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:

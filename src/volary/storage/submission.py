@@ -80,11 +80,10 @@ class StorageSubmissions:
             return None
         if len(self._saves) >= MAX_SAVE_COUNT:
             raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
-        start_time = time.monotonic() + self.pacer.reserve_bytes(admission.payload_size)
+        await self.pacer.wait_for_admission(admission.payload_size)
         if acknowledgement := await self._register_update(admission):
             return acknowledgement
-        await asyncio.sleep(start_time - time.monotonic())
-        self._admissions[trainer] = update_id, start_time + ADMISSION_SECONDS
+        self._admissions[trainer] = update_id, time.monotonic() + ADMISSION_SECONDS
         return None
 
     def _find_save(self, update_id: str, trainer: str) -> asyncio.Task[Signed] | None:

@@ -1,0 +1,46 @@
+"""When a client leaves the storage nodes for the replicas."""
+
+import pytest
+
+from volary.client.storage_nodes import StorageEndpoints
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.roster import Member, Parameters, Role, Roster
+
+BUSY = RefusalError(Reason.RATE_LIMITED, "busy")
+DOWN = UnavailableError("down")
+
+
+def create_endpoints(node_count=3):
+    members = {f"bank/{index}": Member(Role.STORAGE, ("",), f"https://node:{index + 1}") for index in range(node_count)}
+    endpoints = StorageEndpoints()
+    endpoints.apply_roster(Roster(0, None, Parameters(3, 0), members))
+    return endpoints
+
+
+async def call_failing_nodes(endpoints, *errors):
+    """Each attempt raises the next error."""
+    remaining = iter(errors)
+
+    async def attempt(url, stall_timeout):
+        raise next(remaining)
+
+    return await endpoints.call_any(attempt, 0, int)
+
+
+@pytest.mark.parametrize("errors", [(BUSY,), (DOWN, BUSY), (DOWN, DOWN, BUSY)])
+async def test_overload_does_not_move_to_the_replicas(errors):
+    with pytest.raises(UnavailableError):
+        await call_failing_nodes(endpoints := create_endpoints(), *errors)
+    assert endpoints.is_used
+
+
+@pytest.mark.parametrize(
+    ("error", "is_used"), [(DOWN, False), (IntegrityError("false"), True), (RefusalError(Reason.TOO_STALE, ""), True)]
+)
+async def test_other_failures_do_and_only_an_outage_lasts(error, is_used):
+    assert await call_failing_nodes(endpoints := create_endpoints(), error, error, error) is None
+    assert endpoints.is_used == is_used
+
+
+async def test_two_nodes_are_not_used():
+    assert await call_failing_nodes(create_endpoints(2)) is None
