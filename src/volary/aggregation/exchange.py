@@ -48,6 +48,10 @@ class Collective:
         self._exchange = exchange
         self._pending: list[tuple[Reduction, list[NDArray[Any]]]] = []
 
+    @property
+    def is_local(self) -> bool:
+        return self._exchange is None
+
     def submit_reduction(self, reduction: Reduction) -> Callable[[], Arrays]:
         """Return a function that returns the combined arrays, after an exchange if they are still pending."""
         result: list[NDArray[Any]] = []

@@ -1,9 +1,10 @@
 """Products with a matrix whose entries lie in several slices."""
 
-from collections.abc import Callable, Generator, Iterator, Sequence
-from typing import TypeAlias, TypeVar
+from collections.abc import Callable, Generator, Sequence
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import Table
 from volary.aggregation.exchange import Arrays, Reduction
@@ -16,8 +17,6 @@ T = TypeVar("T")
 Reducing: TypeAlias = Generator[Reduction, Arrays, T]
 """A computation that yields reductions and receives their results, so that many share each exchange."""
 
-_CHUNK_SIZE = 2**16
-"""Entries that are converted to float64 at a time, and stay in the cache."""
 _MANTISSA_BITS = 14
 
 
@@ -43,34 +42,20 @@ class SplitMatrix:
 
     def multiply(self, operand: Table) -> Reducing[Table]:
         """Return the matrix times the rounded `operand`."""
-
-        def multiply_part(_: slice, rounded: FloatArray) -> Table:
-            return np.concatenate(
-                [rounded[rows].astype(np.float64) @ operand for rows in self._chunk_rows(len(rounded))]
-            )
-
-        return (yield from self._sum_products(multiply_part, self.shape[0], self._get_rows))
+        return self._sum_products(lambda _, rounded: rounded @ operand, self.shape[0], self._get_rows)
 
     def multiply_transposed(self, operand: Table) -> Reducing[Table]:
-        def multiply_part(part_rows: slice, rounded: FloatArray) -> Table:
-            product = np.zeros((operand.shape[1], self.shape[1]))
-            for rows in self._chunk_rows(len(rounded), 4):
-                product += operand[part_rows][rows].T @ rounded[rows].astype(np.float64)
-            return product.T
-
-        return (yield from self._sum_products(multiply_part, self.shape[1], lambda _: slice(None)))
+        return self._sum_products(lambda rows, rounded: rounded.T @ operand[rows], self.shape[1], lambda _: slice(None))
 
     def scale_and_add(self, factor: float, left: Table, right: Table) -> None:
         """Set the held entries to `factor` times themselves plus the product of the rounded `left` and `right`."""
         for position, (part, values) in self._held_parts.items():
-            product, part_left = self._rounded.pop(position), left[self._get_rows(part)]
-            for rows in self._chunk_rows(len(product)):
-                product[rows] = part_left[rows] @ right
+            product = np.matmul(left[self._get_rows(part)], right, out=self._rounded.pop(position))
             values *= np.float32(factor)
-            values += self._remove_padding(part, product)
+            np.add(values, self._remove_padding(part, product), out=values, dtype=np.float32)
 
     def _sum_products(
-        self, multiply_part: Callable[[slice, FloatArray], Table], row_count: int, get_rows: Callable[[Part], slice]
+        self, multiply_part: Callable[[slice, Table], Table], row_count: int, get_rows: Callable[[Part], slice]
     ) -> Reducing[Table]:
         def combine(partials: Sequence[Arrays]) -> Arrays:
             products = {index: _unpack_columns(partials[index]) for index in self._parts}
@@ -87,18 +72,13 @@ class SplitMatrix:
     def _get_rows(self, part: Part) -> slice:
         return slice(part.start // self.shape[1], -(-(part.start + part.size) // self.shape[1]))
 
-    def _chunk_rows(self, row_count: int, chunk_count: int = 1) -> Iterator[slice]:
-        stride = max(64, chunk_count * _CHUNK_SIZE // self.shape[1])
-        return (slice(start, start + stride) for start in range(0, row_count, stride))
-
-    def _round_part(self, part: Part, values: FloatArray) -> FloatArray:
-        """Rounding to fewer bits gives a float32 again, or leaves a value as it is."""
+    def _round_part(self, part: Part, values: FloatArray) -> Table:
         rows = self._get_rows(part)
         padded = np.zeros((rows.stop - rows.start, self.shape[1]), np.float32)
-        self._remove_padding(part, padded)[:] = round_operand(values, max(self.shape))
-        return padded
+        self._remove_padding(part, padded)[:] = values
+        return round_operand(padded, max(self.shape))
 
-    def _remove_padding(self, part: Part, padded: FloatArray) -> FloatArray:
+    def _remove_padding(self, part: Part, padded: NDArray[Any]) -> NDArray[Any]:
         start = part.start % self.shape[1]
         return padded.reshape(-1)[start : start + part.size]
 
@@ -112,6 +92,14 @@ def run_together(shard: Shard, computations: Sequence[Reducing[None]]) -> None:
         except StopIteration:
             return None
 
+    def run_alone(computation: Reducing[None]) -> None:
+        result = None
+        while reduction := advance(computation, result):
+            result = reduction.combine(reduction.partials)
+
+    if shard.collective.is_local:  # Only one computation per thread then holds its operands.
+        shard.map_in_threads(run_alone, computations)
+        return
     results: Sequence[Arrays | None] = [None] * len(computations)
     while reductions := list(filter(None, shard.map_in_threads(advance, computations, results))):
         results = [get_result() for get_result in list(map(shard.collective.submit_reduction, reductions))]
