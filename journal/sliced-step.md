@@ -100,6 +100,7 @@ Real, on one core of a loaded AMD EPYC machine: 2,000 updates at 50M parameters,
 
 2,000 updates are 8 s of the goal's load, so a node needs a third of a core. With 5,000 updates and three threads, a node takes 2.8 s and a replica 0.6 s.
 One process with all slices peaks 90 to 170 MB higher than 0.7.0 at 2,000 updates, since it holds 32 sketches of each.
+At 480 updates, `dense` in one process is 3 to 10% slower than 0.7.0 in four alternating runs: 3.5 to 3.7 s against 3.2 to 3.6 s.
 With one slice, steps of 24 and 100 small updates took 6.5 to 7.3 ms and 22 to 23 ms, and 6.2 to 6.6 ms and 23 ms before.
 
 | Change, each by itself | ms per slice of 47M entries |
@@ -117,3 +118,9 @@ per entry that remain. I first suspected disabled speculative store bypass; it i
 
 Statistics could be computed on arrival, which would take a fifth off a node's step. They would have to be stored with
 each piece and trusted after a restart, for 0.1 s on four threads, so the step computes them.
+
+## Faults
+Real, with `scenarios/storage_faults.toml` on three cores: 4.2M parameters, six storage nodes, and every version recomputed in one
+process. In two runs of about 1,700 updates, the longest commit gap was 4.2 s with up to two nodes and a replica down, and 7.6 s with all
+six killed. The first run failed the history checker, which allowed a deferral only after a damaged disk. With three or more nodes down, every copy of a
+slice can be unreachable, so the checker now allows one then too.
