@@ -108,7 +108,7 @@ With one slice, steps of 24 and 100 small updates took 6.5 to 7.3 ms and 22 to 2
 | A table's block is decoded for rare entries only if its largest mean plus the largest term exceeds the bound | 90 to about 0, unless attackers reach the bound |
 | The block headers of 16 pieces are read in turn, which overlaps their cache misses | 17 to 2.7 |
 | Prefetching a slice's next blocks in whole payloads: statistics, sketches | 100 to 54, 160 to 105 |
-| A merge without contributor counts | 64 to 51 |
+| The merge counts no contributors in a block where they cannot exceed the divisor | 64 to 51 |
 | Aligned scratch memory, and vector loops without a remainder | Within the noise of 20% |
 | Not kept: expanding dense blocks, so that a sketch adds vectors | 125 to 109 on `trained`, for 35 lines |
 

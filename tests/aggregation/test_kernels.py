@@ -167,8 +167,9 @@ def test_golden_results_for_any_thread_count(thread_count):
     assert compute_hash(compute_results(create_payloads(), thread_count))[:16] == "3754e40c017412a9"
 
 
-def test_sum_equals_the_merge_with_a_floor_of_all_updates():
-    batch = UpdateBatch(LAYOUT, create_payloads())
-    expected = batch.merge(np.ones(UPDATE_COUNT), 0.7, 30.0, contributor_floor=UPDATE_COUNT)
+def test_merge_without_counts_equals_the_merge_with_counts():
+    """A floor of all updates needs no counts. Huge full magnitudes keep the counts below the halved floor."""
+    batch, weights = UpdateBatch(LAYOUT, create_payloads()), np.ones(UPDATE_COUNT)
+    expected = batch.merge(weights, 0.7, 30.0, UPDATE_COUNT / 2, full_magnitudes=2.0**100) / 2
     assert expected.any()
-    np.testing.assert_array_equal(batch.sum_updates(0.7, 30.0, UPDATE_COUNT), expected)
+    np.testing.assert_array_equal(batch.merge(weights, 0.7, 30.0, UPDATE_COUNT), expected)

@@ -56,7 +56,7 @@ def generate_results(seed):
     yield from (first.compute_products(first.select_rows(np.arange(7))), merged)
     yield sparse.encode_delta(LAYOUT, merged, 3000)
     yield selection.count_magnitudes(merged)
-    yield batch.sum_updates(scales, limits, seed % 3)
+    yield batch.merge(np.ones(len(payloads)), scales, limits, len(payloads))
     for entries in batch.slice_batches[0].decode_blocks(np.arange(seed % 2, LAYOUT.block_count, 2)):
         yield from entries
     yield UpdateBatch(LAYOUT, payloads, shard=Shard(LAYOUT, 2)).merge(np.ones(len(payloads)), scales, limits)

@@ -130,13 +130,16 @@ class UpdateBatch:
         weights = np.minimum(self._broadcast_table(np.reshape(weights, (-1, 1))), 1)
         coefficients = weights * self._broadcast_table(scales)
         count_factors = coefficients / np.maximum(self._broadcast_table(full_magnitudes), MAX_FACTOR**-2)
-        return self._merge_slices(
-            (coefficients, self._broadcast_table(limits), weights, count_factors), contributor_floor
-        )
+        fields = (coefficients, self._broadcast_table(limits), weights, count_factors)
+        floors = _broadcast_factors(contributor_floor, (len(self.layout.names),))
+        merged = np.zeros(self.shard.size, np.float32)
 
-    def sum_updates(self, scales: ArrayLike, limits: ArrayLike, divisor: float) -> FloatArray:
-        """Return the sum of the updates over `divisor`, per held coordinate. This is faster than `merge`."""
-        return self._merge_slices((self._broadcast_table(scales), self._broadcast_table(limits)), divisor)
+        def merge_slice(batch: SliceBatch, values: FloatArray) -> None:
+            tensors = batch.model_slice.tensors
+            batch.merge_updates([field[:, tensors] for field in fields], floors[tensors], values)
+
+        self.shard.map_in_threads(merge_slice, self.slice_batches, self.shard.split_values(merged))
+        return merged
 
     def clip_rare_entries(
         self,
@@ -162,17 +165,6 @@ class UpdateBatch:
             batch.clip_rare_entries(*tables, max_contributor_count, group_count, deviations[tensors], values)
 
         self.shard.map_in_threads(clip_slice, self.slice_batches, self.shard.split_values(merged))
-
-    def _merge_slices(self, fields: Sequence[Table], contributor_floor: ArrayLike) -> FloatArray:
-        floors = _broadcast_factors(contributor_floor, (len(self.layout.names),))
-        merged = np.zeros(self.shard.size, np.float32)
-
-        def merge_slice(batch: SliceBatch, values: FloatArray) -> None:
-            tensors = batch.model_slice.tensors
-            batch.merge_updates([field[:, tensors] for field in fields], floors[tensors], values)
-
-        self.shard.map_in_threads(merge_slice, self.slice_batches, self.shard.split_values(merged))
-        return merged
 
     def _broadcast_table(self, values: ArrayLike) -> Table:
         return _broadcast_factors(values, (self.update_count, len(self.layout.names)))

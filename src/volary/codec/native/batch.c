@@ -299,6 +299,13 @@ INLINE void add_contribution(Workspace *workspace, const Contribution *contribut
     }
 }
 
+/* If not, every coordinate is divided by `floor`, and its contributors need not be counted. */
+INLINE bool can_exceed_floor(const Contribution *contributions, size_t count, double count_unit, double floor) {
+    int64_t sum = 0;
+    for (size_t i = 0; i < count; i++) sum += (int32_t)(float)(contributions[i].transform->count_weight / count_unit);
+    return (float)sum * (float)count_unit > (float)floor;
+}
+
 /* Divide the sums by max(contributors, floor), and clear them for the next block. */
 INLINE void write_quotients(uint64_t *sums, size_t length, double unit, double count_unit, double floor,
                             float *merged) {
@@ -320,8 +327,7 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
     for (size_t index = batch.start; index < batch.stop; index++) {
         size_t count = find_contributions(batch, index, transforms, contributions, &unit);
         if (!count) continue;
-        bool is_counting = false;
-        for (size_t i = 0; i < count; i++) is_counting |= contributions[i].transform->count_weight > 0;
+        bool is_counting = can_exceed_floor(contributions, count, count_unit, floors[batch.blocks[index].tensor]);
         for (size_t i = 0; i < count; i++) {
             if (i + 2 < count) prefetch_streams(&contributions[i + 2].block);
             if (!decode_block(&contributions[i].block, &workspace->entries)) continue;
