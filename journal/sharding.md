@@ -1,6 +1,6 @@
 # Sharding the payloads and the step
 
-**State: three copies by range are built. Every figure is computed unless it says "measured".**
+**State: three copies by range are built, and the parity placement is not. Rooflines are computed; all other figures are from real processes.**
 
 ## Problem
 The goal is 250 updates/s from 5,000 trainers at 50M parameters, with two nodes down. An update has 1.11 MB, so 278 MB/s
@@ -26,47 +26,76 @@ updates a second. Egress is (m − 1) × 278 MB/s plus 125 MB/s of deltas for 1,
 
 A first estimate of m = 4 for placement by update left out the second computation.
 
-The two bold rows are the ones to build and measure. They share everything but the third copy. I expect three copies to
-win with two nodes down, where parity has to rebuild while the links are busiest. Both make every upload wait for every
-node, so a slow node must be replaced per range by the next in that range's order. The acknowledgement then names the holders.
+The two bold rows share everything but the third copy. Both make every upload wait for every node, so a slow node must be
+replaced per range. Three copies came first, and parity is not built. Its roofline is 19% higher, but it has no third
+holder that computes the step: one failure stops a version until the slice is rebuilt from half of every update, and two
+holders that disagree have no arbiter. The measurements below are also too far from the roofline for 19% to show.
 
-## Fewer bytes
-A version's delta is limited to 125 kB/s, so a buffer of 2.2 GB becomes a delta of 1 MB. Most of what 5,000 trainers send
-never reaches the model. Updates of a quarter of the size would fit today's five replicas. That counts only at equal
-learning, and is not measured yet. It comes first, since it scales every row above.
+Smaller updates are no substitute. At the same interval, a quarter of the entries took 291 s instead of 238 s to hold 80% of
+central (simulated, 1,200 trainers, one seed).
 
-## The step's interface
-The model is cut into a fixed number of *slices*: sets of codec blocks that depend on the layout alone. A node holds whole
-slices, so the step's bytes cannot depend on the number of nodes. Blocks are dealt to slices in turn, because the blocks of
-dense layers hold far more entries than those of a table. A trainer signs the root of its slices' hashes, so that a holder
-verifies its part alone.
+## The design that is built
+The model is cut into slices, and the step runs on any grouping of them with the same bytes ([sliced step](sliced-step.md)).
 
-| Phase | Where | Output for 2,000 updates |
+### Who proves that an update is stored
+| Option | Cost at 250 updates/s and 12 nodes | Why not |
 |---|---|---|
-| Statistics of each update and tensor | Each slice | Under 1 MB |
-| Bounds | Replicas | The same |
-| Dot products of the clipped updates with at most 256 references | Each slice | 2 MB |
-| Weights, scales and step sizes | Replicas | Under 1 MB |
-| Merge, and a histogram of magnitudes | Each slice | A few kB |
-| The threshold that fills the delta's budget | Replicas | A number |
-| Encoding | Each slice | Its blocks of the delta |
+| The node that took the upload says so | None | One node could forge an acknowledgement |
+| Each holder signs a receipt, which etcd keeps | 3,000 signatures a second, each verified at three replicas | A receipt is still there after its disk is gone, so repair needs a second mechanism |
+| **Each replica long-polls each node's inventory** | 150 requests a second at a replica, whatever the rate | |
 
-- Replicas add the slices' outputs in slice order, which keeps floating-point sums bit-exact.
-- Slices send products, not sketches. Sketches would be 32 MB from every slice, several times a small shard's share of the payloads.
-- A replica accepts an output that two holders signed. If they differ or one is silent, the third decides, or another node
-  fetches the slice, which verifies against the trainers' signatures.
-- An operation on a whole matrix, such as flattening its spectrum, needs that matrix in one slice. A rule may use one only
-  on matrices below a slice's size.
-- Four round trips of 60 ms and their signatures add about 0.3 s to a version.
+The inventory is one mechanism for five jobs: the proof before an acknowledgement, the heartbeat, the record of holders, the
+detection of lost copies, and the channel for deletions. A node picks a new log ID at each start, and a replica then replaces
+everything that it knew of it, so an old or empty disk needs no special case. Nothing new is in etcd. The replicas need no
+signature from a node, since each hears it over its own TLS connection and passes nothing on.
 
-With three replicas or the embedded store, every replica holds every slice, and the same code runs in one process.
+A node deletes an update after a majority of the replicas has released it. A replica first removes it from its own table,
+so the majority that released and a majority that acknowledges share a replica that would refuse.
 
-## Order of work
-1. Learning per byte, for smaller updates.
-2. The step by slices in one process, with equal bytes for every grouping.
-3. Payloads by slice on storage nodes, with a quorum per slice.
-4. Heads once per bank, admission before the upload, and no scan of the roster per update.
-5. Signed checkpoints and archived segments.
+### Placement
+Copies are dealt to the sorted nodes in turn, and those of an unavailable node go to the node with the fewest slices. With the
+load generator's payloads at 50M parameters, the busiest of 4 to 14 nodes gets 1% to 4% more bytes than the mean. Rendezvous hashing would move
+fewer slices when a node joins, but 96 copies are too few for it to balance 12 nodes. Only pending updates ever move. A
+trained reference model loads its slices less evenly than those payloads, and placement does not weigh that yet.
+
+### The step
+Each signing replica drives the rounds itself, as the centre of a star. A round's input is named by its hash, so replicas
+that agree share one computation at a node, and a replica that sends a false input only forks its own. All three holders
+compute, and the first two equal hashes count. That costs half as much processor time again as two workers, and in return one slow,
+dead or lying node needs no timeout. A replacement copies its slices and replays the inputs. After two failed attempts, the replica
+fetches the updates and computes alone.
+
+### Replicas stay as they are
+A replica could be a storage node that holds every slice, which would delete the replication of whole payloads. I kept both.
+Promise 5 needs no node beyond the replicas, so they must be able to take any update. Replicas also need a majority and not three
+copies, and a rolling upgrade needs whole payloads. The seam is `StorageNodes`, which holds nothing if the roster lists no node.
+
+## What went wrong
+| Attempt | Result | Cause and change |
+|---|---|---|
+| No admission, 4 nodes at 100 Mbps, 144% of the roofline offered | 4 versions in a minute, and the trainers moved to the replicas | Every scatter slowed down, so nodes took each other for dead. A trainer now asks with an empty body, and the node paces its answers |
+| The pace falls by 10% above a target delay, and otherwise rises by 5% a second | 83% to 86% of a simulated bottleneck | The queue integrates the rate's error, and so did the rule. A proportional term gives 100% |
+| The same, starting ten times too fast | 5% of the bottleneck after 200 s | The rate kept falling while the queue drained. It now stays above 70% of the throughput |
+| A longer target delay on slow links, at 25 Mbps | 4 nodes: 5.9 instead of 7.0 updates/s; 8 nodes: 12.2 instead of 10.2, but 164 false replacements instead of 8 | Replacements send the bytes again, and the step then copies them once more. Reverted |
+| A busy node refuses after at most 0.8 s | 18 refusals per upload | A node queues the question for 2.5 s |
+| The last error decides whether the nodes are busy or down | Under overload, one stall sent a trainer to the replicas | Any busy answer keeps it at the nodes |
+| Replicas keep a sliced update whole, named by `payload_hash` | Found by review | A holder cannot check that hash. A trainer and one node could get pieces merged that no audit could fetch. Only `slice_root` now defines the content |
+| One node's inventory spares a replica its copy | Found by review | A node could claim an update that only replicas held, and stop its repair. Two must report it |
+
+## Measurements
+`python -m benchmarks.store_load run DIR` with `--storage-count` and `--storage-mbps`, on one machine and without added delay. The
+offered load is 13% to 52% above the roofline. The history checker found no violation in any run.
+
+| Machine, model and links | 4 nodes: merged/s, share of the roofline | 8 nodes | Ratio |
+|---|---|---|---|
+| 4 busy cores, 17.5M, 25 Mbps, one run | 7.0, 71% | 10.2, 58% | 1.46 |
+| 32 cores, 50M, 250 Mbps, one disk, before trainers were queued, three runs | 23.3 to 24.8, 67% to 72% | 27.3 to 37.1, 44% to 60% | 1.24 |
+
+Scaled links are harsher than real ones. An update occupies a 25 Mbps link 14 times as long as one of 1.11 MB
+occupies 1 Gbps, while the target delay is the same, so few updates share a queue.
+
+With 6 nodes at 1 Gbps, 50M parameters and 10 updates/s, two adjacent nodes died without a reset. The acknowledgement p99 of 5 s intervals rose from
+0.2 to 0.6 s to 2.7 s, was under 1.5 s after 10 s, and 0.7 s after 20 s. The step in progress took 6.7 s instead of 2.4 s.
 
 ## The question for separate machines
 One machine gives the share of scaled links, but not the processor load at full size, nor real round trips on 20 links.
