@@ -30,6 +30,7 @@ They were measured end to end only together. The gains below are counts, except 
 | The view counts mergeable updates as they arrive | A scan of the buffer at each ledger change, 2% of the loop at 1,600 trainers |
 | A trainer's poll reports its latest update, although the poll began before the submit | A quorum round with a barrier for each update submitted during a poll that ends in a commit |
 | `pending` is proven only for an update that has waited as long as the freshness interval, which now varies from 36 to 60 s by client | Half of the periodic statements, and their burst a minute after a common start |
+| With K above 1,000, a poll waits 10 s instead of 5, and 2 s only once the store is starving | Nearly half of the polls at a version every 8 s. A paused replica hides a head for 5 s longer |
 | Downloads get 110 MB/s less the replica's replication rate, and at least 40 | The fixed 40 MB/s, under which 300 banks need 246 s for the model |
 
 | Not built | Why |

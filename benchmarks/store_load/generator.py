@@ -24,6 +24,7 @@ from volary.protocol.errors import RefusalError, VolaryError
 from volary.protocol.messages import UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.testbed.checking.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
+from volary.trainer.follower import select_poll_timeout
 from volary.trainer.sender import LARGE_UPDATE_SIZE
 
 CLIENT_TIMEOUT = 120
@@ -70,9 +71,11 @@ class Identity:
 
     async def follow_head(self):
         """The first trainer of each bank also downloads every delta, as the bank's relay would."""
-        is_starving = False
+        is_starving, timeout, change_time = False, POLL_SECONDS, time.monotonic()
         while True:
-            head = await self._client.poll_head(self._version, POLL_SECONDS, is_starving, self._update_id)
+            head = await self._client.poll_head(self._version, timeout, is_starving, self._update_id)
+            change_time = change_time if head.head.version == self._version else time.monotonic()
+            timeout = select_poll_timeout(head.response, time.monotonic() - change_time, bool(self._update_id))
             is_starving = head.response.is_starving
             previous_version, self._version = self._version, head.head.version
             if self._version == previous_version:

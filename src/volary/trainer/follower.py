@@ -21,6 +21,7 @@ from volary.client.store_client import POLL_SECONDS, VerifiedHead
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import HeadResponse
 from volary.protocol.roster import Parameters
 from volary.retry import add_jitter
 from volary.trainer import delta_cache, model_history
@@ -46,6 +47,17 @@ _SMALL_BUFFER_SIZE = 128
 _SHORT_POLL_SECONDS = 2.0
 """Notices a paused replica sooner. Used where the next commit may depend on this one trainer: while the store may
 starve, and with a small buffer."""
+_LARGE_BUFFER_SIZE = 1000
+_LONG_POLL_SECONDS = 10.0
+"""With thousands of trainers, polls are most of a replica's requests, and must not multiply when a commit is late."""
+
+
+def select_poll_timeout(response: HeadResponse, head_age_seconds: float, has_update: bool) -> float:
+    buffer_size = response.parameters.buffer_size
+    if buffer_size > _LARGE_BUFFER_SIZE:
+        return _SHORT_POLL_SECONDS if response.is_starving and not has_update else _LONG_POLL_SECONDS
+    may_starve = not has_update and head_age_seconds > _STARVATION_HEAD_AGE_SECONDS
+    return _SHORT_POLL_SECONDS if may_starve or buffer_size <= _SMALL_BUFFER_SIZE else POLL_SECONDS
 
 
 async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
@@ -54,9 +66,7 @@ async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
 
     async def poll_head() -> VerifiedHead:
         head, update = shared.head, shared.outbox
-        may_starve = update is None and time.monotonic() - change_time > _STARVATION_HEAD_AGE_SECONDS
-        is_urgent = may_starve or head.response.parameters.buffer_size <= _SMALL_BUFFER_SIZE
-        timeout = _SHORT_POLL_SECONDS if is_urgent else POLL_SECONDS
+        timeout = select_poll_timeout(head.response, time.monotonic() - change_time, update is not None)
         update_id, polled = update.update_id if update else None, head.response.outcome
         if polled is not None and polled.update_id == update_id and polled.version is not None:
             update_id = None  # The sender has its outcome, and the store then reports that of the next update.
