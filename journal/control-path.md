@@ -31,7 +31,7 @@ They were measured end to end only together. The gains below are counts, except 
 | A trainer's poll reports its latest update, although the poll began before the submit | A quorum round with a barrier for each update submitted during a poll that ends in a commit |
 | `pending` is proven only for an update that has waited as long as the freshness interval, which now varies from 36 to 60 s by client | Half of the periodic statements, and their burst a minute after a common start |
 | With K above 1,000, a poll waits 10 s instead of 5, and 2 s only once the store is starving | Nearly half of the polls at a version every 8 s. A paused replica hides a head for 5 s longer |
-| Downloads get 110 MB/s less the replica's replication rate, and at least 40 | The fixed 40 MB/s, under which 300 banks need 246 s for the model |
+| Downloads get 110 MB/s less three times the replica's replication rate, and at least 40 | The fixed 40 MB/s, under which 300 banks need 246 s for the model |
 
 | Not built | Why |
 |---|---|
@@ -39,3 +39,33 @@ They were measured end to end only together. The gains below are counts, except 
 | etcd watches | The scan runs in etcd's process, which uses 0.2 to 0.35 cores and is not the limit |
 | Heads once per bank through the relay | It would remove three quarters of the polls, and is the largest gain left. A relay would have to carry its peers' reports, outcomes and freshness proofs |
 | A second process for TLS and polls | It needs the view and the publication in both processes |
+
+## Results
+Real processes on one 32-core machine, with another load run on its other 11 cores. The command is in [the manual](../docs/performance.md#store-with-5000-trainers).
+Only the first two rows ran alternately, and they ran for 65 s. Each p99 is that of 5 s. No finished run broke a promise.
+
+| 5,000 trainers, 250 updates/s | p99 with five replicas, s | Peak p99 after two die, s | Merged/s | New connections/s per replica | Seal to commit, s |
+|---|---|---|---|---|---|
+| 0.7.0, three runs | 0.25 to 1.6 | 4.0, 3.8, 6.5 | 250, 248, 247 | 42 to 44 | 1.0 to 1.1 |
+| The first four changes and the [race](failover-policy.md); two of three runs finished | 0.5 to 1.1 | 30, 29 | 178, 163 | 250 to 295 | 7 to 8 |
+| With interim responses; one of three finished, on a contended host | 0.6 to 1.5 | 30 | 159 | 114 | 9 |
+| All changes; two of three finished | 0.5 to 0.8 | 20 and rising, 12 | 188, 232 | 68, 55 | 6 to 7 |
+
+A run that did not finish reached its time limit of 160 to 175 s, where 0.7.0 needs 122 s. Its output was lost, so it may have been the worst.
+The generators' event loops lagged by 8 ms at p99 in the last row, so they were not the limit.
+
+**With two replicas down the store is still worse than 0.7.0.** The event loop averages 0.82 cores against 0.64. Once it saturates, a commit takes 7 s instead of 1,
+probably because it needs many iterations of the loop. With exactly a majority left, one late signer also fails a whole batch: 95 and 861 polls ended that way, and their clients
+moved to another replica. The next steps are heads through the relay, a shorter commit path, and a retry of that signer.
+
+At 50M parameters two runs shared the machine and its disk, so neither is comparable with the earlier figures.
+
+| Run | Cores | Result of three runs |
+|---|---|---|
+| 100 updates/s offered | 21 | **68, 66 and 53** merged/s, p99 21 to 22 s. Alone on 32 cores, the figures before these changes were 71 to 86, and 0.7.0 had 106 to 108 |
+| `--rate 40 --cold-start 300 10` | 11, with generator lag of 63 to 141 ms | **One bank in three runs finished** within 165 s. Replicas sent 71 to 86 MB/s, about half of it chunks. Peak p99 was 43, 26 and 17 s |
+
+Those runs gave downloads all that replication left. That showed no gain, and it has a feedback: downloads slow the pushes, whose lower rate admits more downloads.
+The factor of three restores the earlier 40 MB/s from about 26 updates/s on. Neither it nor the gain on an idle store is measured.
+
+A rolling upgrade from 0.7.0 with old trainers (`python -m benchmarks.upgrade`, phases of 35 s, a busy machine) lost nothing. Its longest gap between seals was 13 s.
