@@ -4,7 +4,7 @@
     python benchmarks/private_learning.py epsilon=0 data=payments seed=900
 
 Each KEY=VALUE names a field of SimulationSettings or of PrivacySettings, or a constant of `private.gradient`.
-The lifetime of all records is the run. A step reads a sample of a trainer's stream, and scales the sum to the stream's
+All records have one lifetime. A step reads a sample of a trainer's stream, and scales the sum to the stream's
 size. With fewer trainers than `represented_trainer_count`, each has the noise of the mean of those that it stands for.
 """
 
@@ -32,6 +32,8 @@ class PrivacySettings(msgspec.Struct):
     epsilon: float = 3.0
     """0 runs the trainer that has no differential privacy."""
     represented_trainer_count: int = 1200
+    lifetime_days: float | None = None
+    """At least the run, which is the default."""
     record_factor: float = 1.0
     """Multiplies the size of every stream."""
 
@@ -87,7 +89,7 @@ def measure_run(fields):
     class_counts = workload.streams.class_counts * privacy.record_factor
     PrivateModel.class_counts = dict(zip(map(id, workload.trainer_datasets), class_counts, strict=True))
     PrivateModel.noise_factor = math.sqrt(len(class_counts) / privacy.represented_trainer_count)
-    lifetime_days = settings.duration_seconds / SECONDS_PER_DAY
+    lifetime_days = privacy.lifetime_days or settings.duration_seconds / SECONDS_PER_DAY
     PrivateModel.policy = PrivacyPolicy(start_time=None, epsilon=privacy.epsilon, lifetime_days=lifetime_days)
     result = run_simulation(settings, workload=workload)
     last, times = result.curve[-1], [point.time for point in result.curve]
