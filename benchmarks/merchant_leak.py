@@ -2,7 +2,7 @@
 
     python benchmarks/merchant_leak.py seed=0 data=clusters
     python benchmarks/merchant_leak.py --min-fraud-count 0
-    python benchmarks/merchant_leak.py model=__main__:create_guarded_mlp  # or model=mlp, without `augment_batch`
+    python benchmarks/merchant_leak.py model=__main__:create_guarded_mlp  # or model=mlp, without the guard
 
 Each KEY=VALUE names a field of SimulationSettings. The attacker reads every update of the run, knows which merchants
 occur at each trainer, and fits a classifier on the true answers of half of the banks. A result is the true positive
@@ -38,22 +38,12 @@ _STATISTIC_COUNT = 6
 
 
 def create_guarded_mlp(settings):
-    """Return the test bed's `mlp`, with the guard that `TorchTrainer.augment_batch` installs."""
-    import torch
-
+    """Return the test bed's `mlp`, with the guard that `TorchTrainer` installs."""
     from volary.testbed.models.networks import create_mlp
     from volary.trainer.torch_embeddings import EmbeddingGuard
 
     model = create_mlp(settings)
-    guard, compute_logits = EmbeddingGuard(model.module), model.compute_logits
-
-    def compute_guarded_logits(records, rows):
-        if torch.is_grad_enabled():
-            features = [torch.from_numpy(records.numeric), torch.from_numpy(records.categorical.astype(np.int64))]
-            guard.observe_batch(features, records.labels)
-        return compute_logits(records, rows)
-
-    model.compute_logits = compute_guarded_logits
+    EmbeddingGuard(model.module).install_hooks()
     return model
 
 

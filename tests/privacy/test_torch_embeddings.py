@@ -31,6 +31,7 @@ def create_batch():
 def list_trained_rows(model, forward=None):
     """Each record is drawn 20 times, in changing positions."""
     guard, (features, labels) = EmbeddingGuard(model), create_batch()
+    guard.install_hooks()
     for shift in range(20):
         shifted = [part.roll(shift) for part in features]
         guard.observe_batch(shifted, labels.roll(shift))
@@ -47,6 +48,68 @@ def test_rows_of_few_frauds_get_no_gradient_however_often_they_are_drawn(sparse)
 def test_compiled_module_is_guarded_without_a_graph_break():
     model = Network()
     assert list_trained_rows(model, torch.compile(model, backend="aot_eager", fullgraph=True)) == [COMMON, COMPROMISED]
+
+
+class Wrapper(torch.nn.Module):
+    """Its inner module returns two values for each record, which are no class logits."""
+
+    def __init__(self, create_output):
+        super().__init__()
+        self.inner, self._create_output = torch.nn.Sequential(torch.nn.Embedding(10, 2)), create_output
+
+    def forward(self, batch):
+        return self._create_output(batch["amounts"] + self.inner(batch["merchants"]) @ torch.tensor([1.0, -1.0]))
+
+
+FUNCTIONAL = torch.nn.functional
+OUTPUTS = {
+    "logit": (lambda scores: scores, FUNCTIONAL.binary_cross_entropy_with_logits),
+    "probability": (
+        lambda scores: scores.sigmoid()[:, None],
+        lambda output, labels: FUNCTIONAL.binary_cross_entropy(output[:, 0], labels),
+    ),
+    "class_logits": (
+        lambda scores: {"mean": scores.mean(), "logits": torch.stack([-scores, scores], 1)},
+        lambda output, labels: FUNCTIONAL.cross_entropy(output["logits"], labels.long()),
+    ),
+}
+
+
+@pytest.mark.parametrize("is_root_called", [False, True])
+@pytest.mark.parametrize("output_name", OUTPUTS)
+def test_labels_are_inferred_from_the_gradients_of_the_scores(output_name, is_root_called, caplog):
+    (create_output, compute_loss), ((amounts, merchants), labels) = OUTPUTS[output_name], create_batch()
+    torch.manual_seed(0)
+    model = Wrapper(create_output)
+    guard = EmbeddingGuard(model if is_root_called else torch.nn.ModuleList([model]))
+    guard.install_hooks()
+    for shift in range(20):
+        output = model(batch={"amounts": amounts.roll(shift), "merchants": merchants.roll(shift)})
+        compute_loss(output, labels.roll(shift).float()).backward()
+    guard.warn_if_unguarded()
+    assert model.inner[0].weight.grad.any(1).nonzero().flatten().tolist() == [COMMON, COMPROMISED]
+    assert not caplog.text
+
+
+def test_layer_outside_a_module_that_returns_scores_is_reported(caplog):
+    guard = EmbeddingGuard(model := Network())
+    guard.install_hooks()
+    model.embedding(create_batch()[0][1]).sum().backward()
+    guard.warn_if_unguarded()
+    assert "single fraud" in caplog.text
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_guarded_module_can_be_traced_transformed_and_copied_for_compilation():
+    EmbeddingGuard(model := Network()).install_hooks()
+    features = create_batch()[0]
+    for forward in (
+        torch.jit.trace(model, features),
+        torch.compile(copy.deepcopy(model), backend="eager", fullgraph=True),
+    ):
+        torch.testing.assert_close(forward(*features), model(*features))
+    gradients = torch.func.grad(lambda values: torch.func.functional_call(model, values, features).sum())
+    assert gradients(dict(model.named_parameters()))["embedding.weight"].any()
 
 
 def test_private_embedding_is_trained_in_full():
@@ -66,17 +129,18 @@ def test_copy_of_a_guarded_module_has_no_guard(copy_module):
 
 @pytest.mark.integration
 @pytest.mark.parametrize("is_augmented", [False, True])
-def test_update_omits_the_rows_or_the_trainer_warns(tmp_path, caplog, is_augmented):
+def test_update_omits_the_rows(tmp_path, caplog, is_augmented):
     model, (features, labels) = Network(), create_batch()
     tensors = read_shared_tensors(model)
     with run_cluster(tmp_path, trainer_ids=["bank0/trainer"], parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
         with TorchTrainer(create_trainer_config(cluster), model) as trainer:
             trainer.synchronize()
-            model(*(trainer.augment_batch(features, labels) if is_augmented else features)).sum().backward()
+            scores = model(*(trainer.augment_batch(features, labels) if is_augmented else features))
+            FUNCTIONAL.binary_cross_entropy_with_logits(scores, labels.float()).backward()
             torch.optim.Adam(model.parameters()).step()
             update_id = trainer.submit()
             trainer.flush()
         values = read_merged_values(cluster, update_id)[1].reshape(-1, 2)
-    assert values.any(axis=1)[:4].tolist() == [True, True, not is_augmented, not is_augmented]
-    assert ("single fraud" in caplog.text) != is_augmented
-    assert not model.embedding._forward_hooks
+    assert values.any(axis=1)[:4].tolist() == [True, True, False, False]
+    assert "single fraud" not in caplog.text
+    assert not (model.embedding._forward_hooks or model._forward_hooks or model._forward_pre_hooks)

@@ -215,6 +215,7 @@ class TorchTrainer(Trainer):
         try:
             self._module_parameters.load_application(self.genesis.application)
             self._resources.callback(self._embedding_guard.close)
+            self._embedding_guard.install_hooks()
             if self._jump_check is not None:
                 self._resources.enter_context(install_hooks(self._module, self._jump_check))
             if has_other_ranks:

@@ -91,6 +91,8 @@ class DistributedTrainer:
             stack.callback(self._reset_session)
             stack.callback(self._embedding_guard.close)
             self._call_rank_zero(open_trainer)
+            if not self._is_rank_zero:
+                self._embedding_guard.install_hooks()
             self._resources = stack.pop_all()
         return self
 
