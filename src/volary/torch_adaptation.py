@@ -155,8 +155,11 @@ def load_adapted_model(
 
 
 def _copy_module(module: torch.nn.Module) -> torch.nn.Module:
+    """`deepcopy` refuses the result of a forward pass that a layer keeps, as `spectral_norm` does."""
     unwrapped = remove_distributed_wrapper(module)
-    return copy.deepcopy(getattr(unwrapped, "_orig_mod", unwrapped)).eval()
+    values = (value for layer in unwrapped.modules() for value in vars(layer).values())
+    results = {id(value): value.detach().clone() for value in values if torch.is_tensor(value) and not value.is_leaf}
+    return copy.deepcopy(getattr(unwrapped, "_orig_mod", unwrapped), results).eval()
 
 
 def _read_private_tensors(module: torch.nn.Module) -> dict[str, NDArray[Any]]:
@@ -237,14 +240,16 @@ def _start_fine_tuning(
     shared: torch.nn.Module, sample: _Sample, score: ModuleScore, learning_rate: float, rng: np.random.Generator
 ) -> Callable[[int, int], torch.nn.Module]:
     """Return the `run_stage` of `select_fine_tuned`."""
-    network = copy.deepcopy(shared).train()
+    network = _copy_module(shared).train()
     for layer in network.modules():
         if getattr(layer, "track_running_stats", False):
             layer.eval()  # The statistics of class-balanced batches are not those of the bank's records.
     parameters = [parameter for parameter in network.parameters() if parameter.requires_grad]
     if not parameters:
         raise InputError("module has no parameter with requires_grad=True, so it cannot be fine-tuned")
-    optimizer = torch.optim.Adam(parameters, learning_rate, fused=True)
+    # A 16-bit parameter would round most steps away. For any other, this is a view.
+    masters = [parameter.detach().to(torch.promote_types(parameter.dtype, torch.float32)) for parameter in parameters]
+    optimizer = torch.optim.Adam(masters, learning_rate, fused=True)
     classes = [np.flatnonzero(sample.dataset.labels == label) for label in (False, True)]
     labels = torch.from_numpy(np.repeat(np.arange(2, dtype=np.float32), _BATCH_COUNTS))
 
@@ -252,13 +257,15 @@ def _start_fine_tuning(
         rows = np.concatenate([rng.choice(part, count) for part, count in zip(classes, _BATCH_COUNTS, strict=True)])
         logits = _compute_logits(network, [part[torch.from_numpy(rows)] for part in sample.features], score)
         torch.autograd.backward(torch.nn.functional.binary_cross_entropy_with_logits(logits, labels.to(logits.device)))
-        for parameter in parameters:
-            parameter.grad = None if parameter.grad is None else parameter.grad.to_dense()
+        for parameter, master in zip(parameters, masters, strict=True):
+            master.grad, parameter.grad = None if parameter.grad is None else parameter.grad.to_dense().to(master), None
         optimizer.step()
-        optimizer.zero_grad()
+        for parameter, master in zip(parameters, masters, strict=True):
+            if parameter.dtype != master.dtype:
+                parameter.detach().copy_(master)
 
     def run_stage(iterate_count: int, step_count: int) -> torch.nn.Module:
-        mean = AveragedModel(network)
+        mean = AveragedModel(_copy_module(network))
         with torch.enable_grad():
             for _ in range(iterate_count):
                 for _ in range(step_count):

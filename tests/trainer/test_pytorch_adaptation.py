@@ -160,3 +160,27 @@ def test_file_of_another_kind_or_module_is_refused(shared_module, adapted_path):
         load_adapted_model(Network(branch_count=9), adapted_path)
     with pytest.raises(InputError, match=r"expected \(3, 1\)"):
         load_adapted_model(Network(), adapted_path)(torch.zeros(2, 3), torch.zeros(2))
+
+
+def adapt_dense_module(tmp_path, module, dtype=torch.float32):
+    records = {name: (features[0].to(dtype), labels) for name, (features, labels) in BANK_RECORDS.items()}
+    save_initial_model(module, tmp_path / "shared")
+    auprcs = adapt_model(module, tmp_path / "shared", tmp_path / "adapted", **records, learning_rate=5e-4)
+    features, labels = records["validation"]
+    loaded = load_adapted_model(module, tmp_path / "adapted")
+    assert measure_auprc(loaded, ((features,), labels)) == pytest.approx(auprcs["adapted"], abs=0.01)
+    return auprcs
+
+
+def test_bfloat16_module_is_fine_tuned_with_steps_below_its_precision(tmp_path):
+    module = nn.Linear(3, 1).bfloat16()
+    nn.init.zeros_(module.bias)
+    nn.init.constant_(module.weight, -0.3)
+    assert adapt_dense_module(tmp_path, module, torch.bfloat16)["fine_tuned"] > 0.4
+
+
+def test_module_that_keeps_a_result_of_its_forward_pass_is_adapted(tmp_path):
+    torch.manual_seed(0)
+    module = nn.Sequential(nn.utils.spectral_norm(nn.Linear(3, 8)), nn.ReLU(), nn.Linear(8, 1))
+    module(torch.ones(1, 3))
+    assert adapt_dense_module(tmp_path, module)["fine_tuned"] > 0.5
