@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.fraud.test_adaptation import SCHEMA, write_records
+from tests.support.restore import create_backup, lose_disks, restore_store
 from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
 from volary.configuration import save_config
@@ -161,3 +162,19 @@ def test_second_follower_of_one_file_is_refused(follow_once):
     Path("deployed.history").mkdir()
     with lock_history(Path("deployed")), pytest.raises(InputError, match="another `volary follow`"):
         follow_once()
+
+
+@pytest.mark.parametrize("version_count", [1, 2, 3])
+def test_model_of_a_version_that_a_restore_lost_is_replaced(cluster, follow_once, monkeypatch, version_count):
+    """The new history ends below, at or above the deployed number, 4."""
+    backup = cluster.call(create_backup(cluster))
+    cluster.call(cluster.commit_versions(2))
+    assert follow_once() == "promoted"
+    lost_hash = Scorer("deployed.history/candidate").metadata["hash"]
+    cluster.call(lose_disks(cluster))
+    cluster.call(restore_store(cluster, backup))
+    cluster.call(cluster.commit_versions(version_count))
+    replace_auprcs(monkeypatch, 0.2, 0)
+    assert follow_once() == "promoted"
+    assert Scorer("deployed.history/candidate").metadata["hash"] != lost_hash
+    assert follow_once() == "not_better"

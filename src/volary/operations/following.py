@@ -17,6 +17,7 @@ from typing import NamedTuple, Protocol, TypeVar
 import numpy as np
 
 from volary.aggregator.recomputation import fetch_manifest
+from volary.client.lineage import is_version_in_chain
 from volary.client.store_client import StoreClient
 from volary.evaluation.blending import estimate_auprc_error
 from volary.files import write_file_atomically
@@ -28,7 +29,7 @@ from volary.fraud.model.adapted import AdaptedModel
 from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
-from volary.model_origin import CONSORTIUM_KEY
+from volary.model_origin import CONSORTIUM_KEY, HASH_KEY
 from volary.operations.certified_exports import export_certified_version, load_earlier_export
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
@@ -53,6 +54,8 @@ class StoreState:
     rollback_version: int
     """The newest, or 0."""
     alarms: tuple[str, ...]
+    epoch: int
+    """After a restore, a version's number may name other parameters."""
 
 
 def select_candidate(best_version: int, qualities: Sequence[VersionQuality], oldest: int, tolerance: float) -> int:
@@ -79,7 +82,7 @@ async def fetch_store_state(client: StoreClient, tolerance: float) -> StoreState
     version = head.head.version
     if (best_version := state.best_version) is not None:
         version = select_candidate(best_version, state.evaluation.versions, head.response.oldest_version, tolerance)
-    return StoreState(version, head.response.rollback_version, tuple(alarms))
+    return StoreState(version, head.response.rollback_version, tuple(alarms), head.head.epoch)
 
 
 async def fetch_is_undone(client: StoreClient, version: int, rollback_version: int) -> bool:
@@ -137,7 +140,8 @@ class ModelFollower:
         self._tolerance = tolerance
         self._directory = get_history_directory(deployed_path)
         self._candidate_path = self._directory / "candidate"
-        self._downloaded_version: int | None = None
+        self._downloaded_candidate: tuple[int, int] | None = None
+        """Its epoch and version."""
         self._last_inputs: tuple[StoreState, list[FileRevision]] | None = None
 
     def update_deployment(self) -> str:
@@ -148,12 +152,12 @@ class ModelFollower:
         inputs, version = (state, list_files(self._data_config.path)), state.candidate_version
         if inputs == self._last_inputs and self._deployed_path.exists():
             return "unchanged"
-        if version != self._downloaded_version:
+        if (state.epoch, version) != self._downloaded_candidate:
             path = self._candidate_path
             self._call_store(
                 lambda client: export_certified_version(client, version, path, None, load_earlier_export(path))
             )
-            self._downloaded_version = version
+            self._downloaded_candidate = state.epoch, version
         candidate, rng = Scorer(self._candidate_path), np.random.default_rng(0)
         records = self._sample_records(candidate.schema, rng)
         deployed = self._measure_deployed_model(candidate, records, state)
@@ -184,6 +188,12 @@ class ModelFollower:
     def _is_undone(self, version: int, state: StoreState) -> bool:
         return self._call_store(lambda client: fetch_is_undone(client, version, state.rollback_version))
 
+    def _is_lost(self, version: int, version_hash: str | None) -> bool:
+        async def fetch_is_lost(client: StoreClient) -> bool:
+            return not await is_version_in_chain(client, await client.poll_head(), version, version_hash or "")
+
+        return version_hash is not None and self._call_store(fetch_is_lost)
+
     def _measure_deployed_model(self, candidate: Scorer, records: BankRecords, state: StoreState) -> _DeployedModel:
         if not self._deployed_path.exists():
             return _DeployedModel()
@@ -195,7 +205,8 @@ class ModelFollower:
             raise InputError(f"{self._deployed_path} is a model of another consortium or schema; choose another file")
         version = deployed.metadata.get("parent_version") or deployed.metadata.get("version", "")
         is_calibrated = deployed.calibration is not None
-        if version.isdecimal() and self._is_undone(int(version), state):
+        version_hash = deployed.metadata.get(f"parent_{HASH_KEY}") or deployed.metadata.get(HASH_KEY)
+        if version.isdecimal() and (self._is_lost(int(version), version_hash) or self._is_undone(int(version), state)):
             return _DeployedModel(is_calibrated)
         trained_check = TrainedFraudCheck(self._deployed_path, deployed.model)
         trained_check.add_records(records.validation)
