@@ -246,3 +246,19 @@ def test_creation_is_repeatable_after_an_interruption_at_each_write(cluster, run
         if not is_interrupted:
             break
     assert step_index >= 2 * len(paths)
+
+
+def test_successor_inherits_a_privacy_policy_only_once_the_predecessor_has_closed_it(run_volary, create_successor):
+    def read_policy(config_path):
+        with volary.Trainer(config_path, safetensors.numpy.load_file("old.safetensors")) as trainer:
+            return trainer.privacy_policy
+
+    run_volary("consortium require-privacy consortium/admin.toml --epsilon 2")
+    policy = read_policy("lab/trainer.toml")
+    with pytest.raises(InputError, match="--close"):
+        create_successor()
+    run_volary("consortium require-privacy consortium/admin.toml --close")
+    create_successor()
+    assert policy.epsilon == 2 and read_policy("lab/trainer-next.toml") == policy
+    with pytest.raises(InputError, match="closed"):
+        read_policy("lab/trainer.toml")

@@ -1,5 +1,6 @@
 """The budget, the roster's requirement, Opacus and `volary train`, against a real store."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -32,8 +33,9 @@ from volary.protocol.roster import Parameters
 from volary.trainer import events
 from volary.trainer import privacy as privacy_module
 from volary.trainer import trainer as trainer_module
-from volary.trainer.privacy import LEDGER_FILE_NAME, PrivacyRequiredError
-from volary.trainer.pytorch import TorchTrainer
+from volary.trainer.base import BaseTrainer
+from volary.trainer.privacy import LEDGER_FILE_NAME, STANDBY_SECONDS, PrivacyRequiredError
+from volary.trainer.pytorch import TorchTrainer, mark_private
 
 pytestmark = pytest.mark.integration
 
@@ -123,11 +125,86 @@ def test_restored_directory_with_an_old_clock_claims_no_time_before_the_head(clu
         assert trainer.claim_budget() is None
 
 
+def create_remote_copy(cluster, tmp_path):
+    """As on another machine, it has its own key file."""
+    credentials = cluster.consortium.credentials[cluster.trainer_ids[0]]
+    key_path = shutil.copy(credentials.private_key, tmp_path / "copy.key")
+    copied = msgspec.structs.replace(credentials, private_key=key_path)
+    return RecordedTrainer(cluster, privacy=POLICY, state_directory=tmp_path / "copy", credentials=copied)
+
+
+@pytest.mark.parametrize("is_policy_late", [False, True])
+def test_second_trainer_with_the_same_key_file_is_refused(cluster, clock, tmp_path, is_policy_late):
+    fields = {} if is_policy_late else {"privacy": POLICY}
+    copy = RecordedTrainer(cluster, state_directory=tmp_path / "copy", **fields)
+    with contextlib.ExitStack() as stack:
+        with RecordedTrainer(cluster, **fields) as original:
+            if is_policy_late:
+                stack.enter_context(copy)
+                require_privacy(cluster, POLICY)
+                poll_until(lambda: original.privacy_policy and copy.privacy_policy)
+                original.claim_budget()
+            clock.now += 10
+            assert original.claim_budget().seconds == pytest.approx(10)
+            with pytest.raises(InputError, match="another private trainer"):
+                copy.claim_budget() if is_policy_late else stack.enter_context(copy)
+        if not is_policy_late:
+            stack.enter_context(copy)
+        assert copy.claim_budget() is None
+
+
+def test_copy_that_loses_a_race_stands_by(cluster, clock, tmp_path):
+    with RecordedTrainer(cluster, privacy=POLICY) as original, create_remote_copy(cluster, tmp_path) as copy:
+        clock.now += 10
+        assert copy.claim_budget() is not None
+        copy.flat += 1
+        submit_step(original, clock)
+        BaseTrainer.submit(copy)  # It checked for another process just before that update arrived.
+        copy.flush()
+        assert copy.select_events(events.RefusalEvent)
+        for _ in range(3):
+            assert copy.claim_budget() is None
+            submit_step(original, clock, STANDBY_SECONDS / 2)
+        poll_until(lambda: copy.synchronize() == 4)
+        assert copy.claim_budget() is None
+        clock.now += STANDBY_SECONDS + 10
+        assert copy.claim_budget().seconds == pytest.approx(10)
+
+
+def test_corrected_clock_is_logged_as_the_cause_of_the_pause(cluster, clock, caplog):
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        submit_step(trainer, clock, 1e6)
+        clock.now -= 1e6
+        assert [trainer.claim_budget(), trainer.claim_budget()] == [None, None]
+    assert caplog.text.count("the clock is 1000000 s before") == 1
+
+
+def test_ledger_keeps_its_time_settings(cluster, clock):
+    for settings in ({"column": "booked"}, {"column": "booked", "order": "dmy"}, {"column": "booked"}):
+        with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+            trainer.pin_time_settings(settings)
+            submit_step(trainer, clock)
+    with RecordedTrainer(cluster) as trainer:
+        for settings in ({"column": ""}, {"order": "mdy"}):
+            with pytest.raises(InputError, match="budget again"):
+                trainer.pin_time_settings(settings)
+
+
+def test_closed_policy_ends_the_claims_and_cannot_be_opened(cluster, clock):
+    require_privacy(cluster, POLICY)
+    with RecordedTrainer(cluster, privacy=create_policy(0, 1e6)) as trainer:
+        submit_step(trainer, clock)
+        require_privacy(cluster, msgspec.structs.replace(POLICY, is_closed=True))
+        with pytest.raises(InputError, match="closed"):
+            poll_until(lambda: trainer.privacy_policy is None)
+        with pytest.raises(InputError, match="closed"):
+            trainer.claim_budget()
+    with pytest.raises(VolaryError, match="privacy policy"):
+        require_privacy(cluster, POLICY)
+
+
 def test_copy_discards_steps_whose_time_the_original_has_spent(cluster, clock, tmp_path):
-    with (
-        RecordedTrainer(cluster, privacy=POLICY) as original,
-        RecordedTrainer(cluster, privacy=POLICY, state_directory=tmp_path / "copy") as copy,
-    ):
+    with RecordedTrainer(cluster, privacy=POLICY) as original, create_remote_copy(cluster, tmp_path) as copy:
         clock.now += 10
         assert copy.claim_budget() is not None
         copy.flat += 1
@@ -216,7 +293,7 @@ def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluste
     with TorchTrainer(config, model) as trainer:
         sgd, rates = torch.optim.SGD(model.parameters()), {"fraud_rate": 1, "legitimate_rate": 1}
         optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=1, step_seconds=0.01)
-        assert list(optimizer.iterate_batches([0, 1], **rates)) == []
+        assert list(optimizer.iterate_batches([0, 1], times=[np.nan, np.nan], **rates)) == []
         times = np.datetime64(int(time.time()), "s") - np.array([1, 0, 9], "timedelta64[D]")
         batches = optimizer.iterate_batches([0, 1, 1], times=times, **rates)
         assert 2 not in next(batches).tolist()
@@ -225,6 +302,35 @@ def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluste
         for layer in (torch.nn.BatchNorm1d(2, affine=False), torch.nn.Embedding(2, 2, max_norm=1)):
             with pytest.raises(InputError):
                 PrivateOptimizer(trainer, layer, sgd, max_grad_norm=1)
+
+
+@pytest.mark.filterwarnings("ignore:Full backward hook")
+def test_opacus_refuses_what_the_noise_does_not_cover(linear_cluster):
+    model, features = torch.nn.Linear(2000, 1, bias=False), torch.ones(2, 2000)
+    config = create_trainer_config(linear_cluster, privacy=create_policy(time.time() - 1, 1e5))
+    with TorchTrainer(config, model) as trainer:
+        for layer, count, message in [
+            (torch.nn.Linear(2, 2), 1, "'bias' would train without noise"),
+            (torch.nn.Linear(2, 2).bfloat16(), 2, "bfloat16"),
+            (mark_private(torch.nn.Linear(2, 2)), 2, "marked private"),
+        ]:
+            with pytest.raises(InputError, match=message):
+                PrivateOptimizer(trainer, layer, torch.optim.SGD([*layer.parameters()][:count]), max_grad_norm=1)
+        sgd, private_model = torch.optim.SGD(model.parameters()), opacus.GradSampleModule(model, loss_reduction="sum")
+        optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=1, step_seconds=0.01)
+        batches = optimizer.iterate_batches([0, 1], fraud_rate=1, legitimate_rate=1)
+        features[0, 0] = torch.inf
+        for row in next(batches):
+            private_model(features[row, None]).sum().backward()
+        optimizer.step()
+        assert model.weight.grad.isfinite().all()
+        optimizer.zero_grad()
+        for rows in [next(batches)] * 2:
+            private_model(features[rows]).sum().backward()
+        with pytest.raises(InputError, match="4 gradients for a batch of 2"):
+            optimizer.step()
+        with pytest.raises(InputError, match="budget again"):
+            next(optimizer.iterate_batches([0, 1], fraud_rate=1, legitimate_rate=1, times=[0, 0]))
 
 
 def test_running_train_commands_become_private_when_the_roster_requires_it(tmp_path):

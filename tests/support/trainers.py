@@ -22,7 +22,7 @@ SINGLE_UPDATE = Parameters(buffer_size=1, max_byzantine_count=0, rule="mean")
 def create_trainer_config(cluster, index=0, **fields):
     member_id = cluster.trainer_ids[index]
     defaults = {"replica_urls": cluster.urls, "state_directory": cluster.directory / "state" / member_id}
-    return volary.TrainerConfig(credentials=cluster.consortium.credentials[member_id], **defaults | fields)
+    return volary.TrainerConfig(**{"credentials": cluster.consortium.credentials[member_id]} | defaults | fields)
 
 
 class RecordedTrainer(volary.Trainer):

@@ -274,6 +274,9 @@ def require_privacy(
     label_delay_days: Annotated[
         float | None, typer.Option(help="The age at which a record begins to train. Default: 120.")
     ] = None,
+    close: Annotated[
+        bool, typer.Option("--close", help="End this model's training for good, and leave the budget to a successor.")
+    ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Make every trainer use differential privacy from now on. Later, only epsilon and delta can be lowered."""
@@ -282,6 +285,7 @@ def require_privacy(
     def set_policy(roster: Roster, _: str) -> Roster:
         fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=datetime.datetime.now(datetime.UTC)))
         fields |= {name: value for name, value in options.items() if value is not None}
+        fields["is_closed"] |= close
         try:
             return replace(roster, privacy=msgspec.convert(fields, PrivacyPolicy))
         except msgspec.ValidationError as error:

@@ -77,7 +77,7 @@ def check_roster(roster: Roster, parent: Roster | None = None) -> None:
         raise InputError("requires_certificates cannot be unset; a command of release 0.7.0 drops it")
     if parent is not None and parent.privacy and not (roster.privacy and roster.privacy.can_replace(parent.privacy)):
         raise InputError(
-            "the privacy policy can change only to a lower epsilon or delta, or budgets would be spent twice"
+            "the privacy policy can only be closed or get a lower epsilon or delta, or budgets would be spent twice"
         )
     for member_id, member in roster.members.items():
         _check_member(member_id, member)

@@ -16,6 +16,7 @@ from volary.privacy.noise import add_gaussian_noise, draw_uniform
 from volary.protocol.errors import InputError
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.pytorch import TorchTrainer
+from volary.trainer.torch_modules import find_tensors
 
 MAX_STEP_SECONDS = 20.0
 """A trainer must have work when the store asks for it."""
@@ -47,12 +48,13 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             raise InputError(f"step_seconds is {step_seconds}, expected a number in (0, {MAX_STEP_SECONDS:g}]")
         if not 0 < max_grad_norm < math.inf:
             raise InputError(f"max_grad_norm is {max_grad_norm}, expected a positive number")
-        _check_module(module)
+        _check_module(module, optimizer)
         super().__init__(
             optimizer, noise_multiplier=0.0, max_grad_norm=max_grad_norm, expected_batch_size=None, loss_reduction="sum"
         )
         self._trainer, self._step_seconds = trainer, step_seconds
         self._has_claim = self._has_unsent_step = False
+        self._row_count = 0
 
     def iterate_batches(
         self, labels: ArrayLike, *, fraud_rate: float, legitimate_rate: float, times: ArrayLike | None = None
@@ -66,6 +68,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             raise InputError(f"fraud_rate is {fraud_rate} and legitimate_rate {legitimate_rate}, expected (0, 1]")
         rates = np.where(np.ravel(labels) == 1, fraud_rate, legitimate_rate)
         record_times = np.full(len(rates), np.nan) if times is None else _convert_times(times, len(rates))
+        self._trainer.pin_time_settings({"times": "None" if times is None else "an array"})
         start_times = None
         while True:
             claim = self._wait_for_claim()
@@ -81,22 +84,29 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             self.noise_multiplier = compute_noise_multiplier(
                 claim.policy, claim.share, max(fraud_rate, legitimate_rate)
             )
-            self._has_claim = True
-            yield torch.from_numpy(np.flatnonzero(is_usable & (draw_uniform(len(rates)) <= rates)))
+            rows = np.flatnonzero(is_usable & (draw_uniform(len(rates)) <= rates))
+            self._has_claim, self._row_count = True, len(rows)
+            yield torch.from_numpy(rows)
             if self._has_claim:
                 raise InputError(
                     "optimizer.step() was not called: a skipped batch, even an empty one, reveals its size"
                 )
 
     def clip_and_accumulate(self) -> None:
-        """One record's NaN would otherwise show through any noise."""
-        for gradients in self.grad_samples:
-            gradients.nan_to_num_(0.0, 0.0, 0.0)
+        """Opacus clips each row of a layer's input, so a record with several rows would exceed `max_grad_norm`."""
+        if not self._has_claim:
+            raise InputError("optimizer.step() needs a new batch from optimizer.iterate_batches()")
+        for parameter, gradients in zip(self.params, self.grad_samples, strict=True):
+            if len(gradients) != self._row_count:
+                raise InputError(
+                    f"a layer has {len(gradients)} gradients for a batch of {self._row_count} records: take one"
+                    " backward pass for each record, with the batch as the first dimension of every layer's input"
+                )
+            for part in parameter.grad_sample if isinstance(parameter.grad_sample, list) else [parameter.grad_sample]:
+                part.nan_to_num_(0.0, 0.0, 0.0)  # One record's NaN would show through any noise.
         super().clip_and_accumulate()
 
     def add_noise(self) -> None:
-        if not self._has_claim:
-            raise InputError("optimizer.step() needs a new batch from optimizer.iterate_batches()")
         self._has_claim, self._has_unsent_step = False, True
         for parameter in self.params:
             values = parameter.summed_grad.detach().to("cpu", torch.float32).flatten().clone()
@@ -128,8 +138,16 @@ def _convert_times(times: ArrayLike, row_count: int) -> Any:
     return (array - np.datetime64(0, "s")) / np.timedelta64(1, "s") if array.dtype.kind == "M" else array
 
 
-def _check_module(module: torch.nn.Module) -> None:
-    """Refuse layers whose forward pass changes shared tensors, since no noise covers that."""
+def _check_module(module: torch.nn.Module, optimizer: torch.optim.Optimizer) -> None:
+    """Refuse each tensor that could depend on records in a way that the noise does not cover."""
+    for name in find_tensors(module).private:
+        raise InputError(f"tensor {name!r} is marked private: it may have learned records, which no noise would cover")
+    optimized_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
+    for name, parameter in module.named_parameters():
+        if parameter.requires_grad and id(parameter) not in optimized_ids:
+            raise InputError(f"parameter {name!r} would train without noise: add it to `optimizer`, or freeze it")
+        if parameter.requires_grad and parameter.element_size() < 4:
+            raise InputError(f"parameter {name!r} has type {parameter.dtype}, whose rounding exceeds max_grad_norm")
     for error in ModuleValidator.validate(module):
         raise InputError(f"the module cannot be trained privately: {error}")
     for name, layer in module.named_modules():

@@ -56,6 +56,11 @@ def create_successor(
     """
     if not _NAME_PATTERN.fullmatch(plan.name):
         raise InputError(f"NAME is {plan.name!r}, expected 1 to 32 ASCII letters, digits, '_' and '-'")
+    if current.privacy and not current.privacy.is_closed:
+        raise InputError(
+            "two models would spend each record's privacy budget twice: first end the current model's training with"
+            " `volary consortium require-privacy ADMIN.toml --close`"
+        )
     chain_id = append_rule_version(f"{plan.name}.{secrets.token_hex(16)}", plan.first_rule_version)
     admin_directory = admin.authority_certificate.parent
     genesis_directory = admin_directory / get_genesis_name(chain_id)
@@ -124,5 +129,7 @@ def _create_first_roster(current: Roster, port_offset: int) -> Roster:
     }
     members = current.members | moved
     roster = replace(current, number=0, parent=None, members=members, requires_certificates=True, epoch=UNSET)
+    if roster.privacy:
+        roster = replace(roster, privacy=replace(roster.privacy, is_closed=False))
     check_roster(roster)
     return roster

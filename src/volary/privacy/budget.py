@@ -50,6 +50,8 @@ class Ledger(msgspec.Struct, frozen=True):
     """No time before this can be claimed."""
     last_sequence: int = 0
     """The highest sequence number that an update from the claims so far can have."""
+    time_settings: dict[str, str] = {}
+    """What gave the records their dates. Other values would give a record a second lifetime."""
 
     def skip_time(self, time: float) -> Self:
         return msgspec.structs.replace(self, spent_time=max(self.spent_time, time))

@@ -25,6 +25,8 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     lifetime_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = DEFAULT_LIFETIME_DAYS
     label_delay_days: Annotated[float, msgspec.Meta(ge=0, le=3650)] = DEFAULT_LABEL_DELAY_DAYS
     """A partition's lifetime begins this long after the end of its day, when its labels are final."""
+    is_closed: bool = False
+    """In a roster: no trainer of this model spends any more, so that a successor can spend the remaining time."""
 
     @property
     def lifetime_seconds(self) -> float:
@@ -35,5 +37,5 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     def can_replace(self, other: Self) -> bool:
         """Return whether the partitions' lifetimes stay the same, and no budget grows."""
-        schedule = msgspec.structs.replace(self, epsilon=other.epsilon, delta=other.delta)
-        return schedule == other and self.is_as_strict_as(other)
+        schedule = msgspec.structs.replace(self, epsilon=other.epsilon, delta=other.delta, is_closed=other.is_closed)
+        return schedule == other and self.is_as_strict_as(other) and self.is_closed >= other.is_closed

@@ -1,6 +1,9 @@
 """A trainer's privacy policy, and the durable ledger of its budget. `privacy.budget` states the invariant."""
 
+import contextlib
+import fcntl
 import logging
+from collections.abc import Mapping
 
 import msgspec
 
@@ -8,11 +11,15 @@ from volary.files import read_file_if_readable, write_file_atomically
 from volary.privacy.budget import Claim, Ledger
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.privacy import PrivacyPolicy
+from volary.trainer.config import TrainerConfig
 from volary.trainer.shared import SharedState
 
 logger = logging.getLogger(__name__)
 
 LEDGER_FILE_NAME = "privacy.json"
+STANDBY_SECONDS = 120.0
+"""A process claims nothing for this long after another's update. It exceeds the submit interval, so one of two live
+copies stays idle, instead of both sending an update for the same time."""
 
 
 class PrivacyRequiredError(InputError):
@@ -22,13 +29,21 @@ class PrivacyRequiredError(InputError):
 class PrivacyBudget:
     """For the user's thread, while the trainer is open. No time before `now` can be claimed."""
 
-    def __init__(self, configured_policy: PrivacyPolicy | None, shared: SharedState, now: float) -> None:
-        self._configured_policy, self._shared, self._start_time = configured_policy, shared, now
+    def __init__(self, config: TrainerConfig, shared: SharedState, now: float) -> None:
+        self._configured_policy, self._key_path, self._shared = config.privacy, config.credentials.private_key, shared
         self._path = shared.directory.path / LEDGER_FILE_NAME
         self._ledger = self._load_ledger()
         self._known_sequence = self._ledger.last_sequence if self._ledger else 0
-        self._is_started = False
-        self.get_policy()
+        self._known_conflict_count = 0
+        self._time_settings = dict(self._ledger.time_settings) if self._ledger else {}
+        self._is_started = self._has_claimed = self._is_clock_behind = False
+        self._resources = contextlib.ExitStack()
+        self._lock_time: float | None = None
+        if self.get_policy() is not None:
+            self._lock_key(now)
+
+    def close(self) -> None:
+        self._resources.close()
 
     @property
     def is_started(self) -> bool:
@@ -40,6 +55,8 @@ class PrivacyBudget:
         roster = self._shared.client.roster
         required, spent = (roster and roster.privacy) or None, self._ledger.policy if self._ledger else None
         policy = self._configured_policy or required or spent
+        if any(item and item.is_closed for item in (required, policy)):
+            raise InputError("this model's privacy policy is closed, so it trains no more: start its successor instead")
         if policy and required and not policy.is_as_strict_as(required):
             raise InputError(
                 f"`privacy` has epsilon {policy.epsilon:g} and delta {policy.delta:g}, but the roster requires at most"
@@ -52,6 +69,16 @@ class PrivacyBudget:
             )
         return policy
 
+    def pin_time_settings(self, settings: Mapping[str, str]) -> None:
+        """The next claim saves them."""
+        for name, value in settings.items():
+            if (pinned_value := self._time_settings.get(name, value)) != value:
+                raise InputError(
+                    f"`{name}` is {value!r}, but {self._path} has {pinned_value!r}: records with other dates would"
+                    " spend their privacy budget again, so restore that value"
+                )
+        self._time_settings |= settings
+
     def skip_foreign_work(self, now: float) -> bool:
         """Return whether unsent work must be discarded: it is not private, or another process may have spent its time.
 
@@ -61,29 +88,59 @@ class PrivacyBudget:
         shared, policy = self._shared, self.get_policy()
         if policy is None:
             raise InputError("no privacy policy applies: set `privacy` in the trainer's configuration")
+        ledger = msgspec.structs.replace(self._ledger or Ledger(policy), policy=policy).skip_time(self._lock_key(now))
         head, was_started, self._is_started = shared.head, self._is_started, True
-        own_sequence = self._get_own_sequence() if was_started else 0
-        is_foreign = head.response.last_sequence > max(self._known_sequence, own_sequence)
-        self._known_sequence = head.response.last_sequence if is_foreign or not was_started else self._known_sequence
-        ledger = msgspec.structs.replace(self._ledger or Ledger(policy), policy=policy).skip_time(self._start_time)
+        sequence, conflict_count = head.response.last_sequence, shared.conflict_count
+        if was_started:
+            is_foreign = sequence != self._known_sequence and sequence > self._get_own_sequence()
+            is_foreign |= self._has_claimed and conflict_count > self._known_conflict_count
+        else:
+            is_foreign = sequence > self._known_sequence
+        self._known_sequence, self._known_conflict_count = sequence, conflict_count
         if is_foreign:
-            ledger = ledger.skip_time(max(now, head.manifest.seal.time if head.manifest.seal else now))
-            if was_started:
-                logger.warning("another process submits with this certificate, so this one forfeits its unsent steps")
+            if was_started and ledger.spent_time <= now:
+                logger.error("another process submits with this certificate, so this one pauses until that one stops")
+            seal_time = head.manifest.seal.time if head.manifest.seal else now
+            ledger = ledger.skip_time(max(now + was_started * STANDBY_SECONDS, seal_time))
         self._ledger = ledger
         return is_foreign or not was_started
 
     def claim_time(self, now: float, seconds: float | None) -> Claim | None:
         """Call it after `skip_foreign_work`. The claim is durable when it is returned."""
         assert self._ledger is not None
+        was_clock_behind, lag_seconds = self._is_clock_behind, self._ledger.spent_time - now
+        self._is_clock_behind = lag_seconds > 2 * STANDBY_SECONDS
+        if self._is_clock_behind and not was_clock_behind:
+            logger.error("training pauses: the clock is %.0f s before the spent time of %s", lag_seconds, self._path)
         ledger, claim = self._ledger.claim_time(now, seconds)
         if claim is not None:
-            self._ledger = msgspec.structs.replace(ledger, last_sequence=self._get_own_sequence() + 1)
+            self._has_claimed = True
+            self._ledger = msgspec.structs.replace(
+                ledger, last_sequence=self._get_own_sequence() + 1, time_settings=dict(self._time_settings)
+            )
             try:
                 write_file_atomically(self._path, msgspec.json.encode(self._ledger))
             except OSError as error:
                 raise VolaryError(f"cannot save the privacy budget to {self._path}: {error}") from error
         return claim
+
+    def _lock_key(self, now: float) -> float:
+        """Return since when this process has the lock. Copied state directories and other models share the key file."""
+        if self._lock_time is None:
+            with contextlib.ExitStack() as stack:
+                try:
+                    file = stack.enter_context(self._key_path.open("rb"))
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A forked child has the descriptor too.
+                except BlockingIOError as error:
+                    raise InputError(
+                        f"another private trainer uses {self._key_path}, and two would spend the privacy budget twice:"
+                        " stop it first"
+                    ) from error
+                except OSError as error:  # NFS locks only files that are open for writing.
+                    logger.warning("cannot lock %s against a second private trainer: %s", self._key_path, error)
+                self._resources, self._lock_time = stack.pop_all(), now
+        return self._lock_time
 
     def _get_own_sequence(self) -> int:
         outbox = self._shared.outbox

@@ -87,7 +87,8 @@ class Trainer(BaseTrainer):
             session.start(self._parameters)
             stack.callback(session.release_model)
             stack.callback(session.stop)
-            self._budget = PrivacyBudget(self.config.privacy, session.shared, time.time())
+            self._budget = PrivacyBudget(self.config, session.shared, time.time())
+            stack.callback(self._budget.close)
             with defer_signals():
                 layout = session.model.layout
                 file = directory.take_residual(layout.size, session.shared.last_sequence)
@@ -137,6 +138,11 @@ class Trainer(BaseTrainer):
         """
         self._discard_unclaimed_work()
         return self._budget.claim_time(time.time(), seconds)
+
+    def pin_time_settings(self, settings: Mapping[str, str]) -> None:
+        """Name what gives the records their dates. Raises InputError if an earlier claim had another value of a key."""
+        self._get_status()
+        self._budget.pin_time_settings(settings)
 
     def _discard_unclaimed_work(self) -> bool:
         self._get_status()

@@ -136,7 +136,8 @@ class RosterTree:
         parameters = replace(base.parameters, max_trainers_per_bank=limit)
         merged_roster = replace(base, parameters=parameters, members=members | base.select_members(Role.REPLICA))
         if policies := [leaf.privacy for leaf in leaves if leaf.privacy]:
-            merged_roster = replace(merged_roster, privacy=min(policies, key=lambda item: (item.epsilon, item.delta)))
+            policy = min(policies, key=lambda item: (not item.is_closed, item.epsilon, item.delta))
+            merged_roster = replace(merged_roster, privacy=policy)
         if any(leaf.requires_certificates for leaf in leaves):
             return replace(merged_roster, requires_certificates=True)
         return merged_roster

@@ -18,7 +18,7 @@ from volary.fraud.input.discovery import FileRevision, describe_path, is_current
 from volary.fraud.input.holdout import MISSING_TIME
 from volary.fraud.input.range_check import RangeCheck
 from volary.fraud.input.record_times import select_time_column
-from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.schema import FeatureSchema, normalize_column_name
 from volary.fraud.input.tabular import stream_file
 from volary.fraud.input.ten_digit_dates import DigitCounts, find_ambiguous_files
 from volary.fraud.records.loader import DataConfig
@@ -51,6 +51,14 @@ class PrivateRecords:
         self._range_check = RangeCheck(schema, config.differing_columns)
         self._files: dict[FileRevision, _FileSample | InputError] = {}
         self._samples: list[_FileSample] = []
+
+    @property
+    def time_settings(self) -> dict[str, str]:
+        """An unset order or format refuses every ambiguous date, so it may be set later."""
+        config, column = self._config, self._time_column
+        formats = {"data.date_order": config.date_order, "data.timestamp_format": config.timestamp_format}
+        settings = {name: value for name, value in formats.items() if value and column}
+        return {"data.time_column": normalize_column_name(column.name) if column else "", **settings}
 
     def select_records(self, claim: Claim) -> Dataset:
         parts = [sample.dataset.select_rows(claim.select_records(sample.start_times)) for sample in self._samples]

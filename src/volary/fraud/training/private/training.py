@@ -41,6 +41,7 @@ def run_private_training(
             f"{LEDGER_FILE_NAME} in state_directory is damaged: set `privacy`, or delete it to train without"
         )
     records = PrivateRecords(data, model.specification.schema, policy, sampling.legitimate_rate)
+    trainer.pin_time_settings(records.time_settings)
     for error in records.refresh_files():
         raise error
     on_ready()
@@ -48,7 +49,7 @@ def run_private_training(
     with ThreadPoolExecutor(1, "records") as executor, contextlib.suppress(WaitCancelledError):
         refresh, is_paused = executor.submit(_refresh_periodically, records, trainer), False
         try:
-            while not trainer.stop_event.is_set():
+            while not trainer.stop_event.is_set() and trainer.privacy_policy:  # A closed policy raises InputError.
                 if refresh.done():
                     refresh.result()
                 try:
