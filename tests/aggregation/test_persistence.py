@@ -16,14 +16,14 @@ def create_lone_opposition(buffers):
     return buffers.create_shifts(1, -0.3, 0.035)
 
 
-def test_lone_trainer_that_stays_opposed_is_rejected_and_recovers_slowly():
+def test_lone_trainer_that_stays_opposed_loses_its_weight_and_recovers_slowly():
     buffers = Buffers()
     assert buffers.commit_buffers(2, create_lone_opposition(buffers))[0] == 1
     weights = buffers.commit_buffers(20, create_lone_opposition(buffers))
-    assert buffers.chain.get_reasons() == {0: "opposed"} and buffers.chain.get_trusts()[0] == 1
+    assert weights[0] == pytest.approx(0.1, abs=0.01) and buffers.chain.get_trusts()[0] == 1
     assert weights[1:].mean() > 0.98
-    assert buffers.commit_buffers(30)[0] < 0.1
-    assert buffers.commit_buffers(260)[0] > 0.99
+    assert buffers.commit_buffers(30)[0] < 0.2
+    assert buffers.commit_buffers(160)[0] > 0.99
 
 
 def test_evidence_follows_the_trainer_across_roster_changes():
@@ -55,7 +55,7 @@ def record_rounds(rows, round_count, opposition=0.0, alignment_ratio=0.0, update
 
 
 @pytest.mark.parametrize("updates_per_round", [1, 8])
-def test_alignment_is_free_for_a_while_and_never_rejects(updates_per_round):
+def test_alignment_is_free_for_a_while(updates_per_round):
     rows = np.zeros((1, 3), np.uint16)
     assert min(record_rounds(rows, 13, alignment_ratio=100.0, updates_per_round=updates_per_round)) == 1
     assert record_rounds(rows, 7, alignment_ratio=100.0, updates_per_round=updates_per_round)[-1] == pytest.approx(0.1)

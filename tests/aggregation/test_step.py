@@ -35,7 +35,7 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "48b2dae4b8420d57",
+        "default": "e63c8541faa4181a",
         "unfiltered": "496b1718a3057969",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",

@@ -21,7 +21,7 @@ from volary.aggregation.rule8.filter.persistence import compute_persistence_fact
 from volary.aggregation.rule8.filter.similarity import compare_balanced_updates, compute_statistics, count_copies
 from volary.aggregation.rule8.filter.state import FilterState, decode_filter_state, encode_persistence, read_persistence
 from volary.aggregation.state import encode_histories, read_histories
-from volary.aggregation.trust import MAX_PENALTY, MIN_WEIGHT, Weighting, compute_trusts, compute_votes, compute_weights
+from volary.aggregation.trust import MAX_PENALTY, Weighting, compute_trusts, compute_votes, compute_weights
 from volary.protocol.encoding import encode_object
 
 
@@ -82,7 +82,7 @@ def _weight_updates(
     comparison = compare_balanced_updates(inputs, bounds, boosts * arrivals.masses, state.references)
     norms = bounds.relative_norms / boosts
     spent_shares = norms / arrivals.masses
-    trusts = _compute_trusts(histories, persistence, state.elapsed_rounds)
+    trusts = compute_trusts(histories, state.elapsed_rounds)
     copy_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
     if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
         limits = [copy_factors, compute_persistence_factors(persistence)]
@@ -109,12 +109,8 @@ def _weight_updates(
         compute_persistence_factors(persistence),
     ]
     weighting = compute_weights(
-        _compute_trusts(histories, persistence, state.elapsed_rounds), np.min(limits, axis=0), byzantine_count
+        compute_trusts(histories, state.elapsed_rounds), np.min(limits, axis=0), byzantine_count
     )
     merged_votes = weighting.weights * norms * record_weights
     references = add_reference(comparison, state.references, histories, arrivals, merged_votes)
     return weighting, replace(state, references=references, alignment_spread=spread)
-
-
-def _compute_trusts(histories: NDArray[np.void], persistence: NDArray[np.uint16], elapsed_rounds: float) -> Table:
-    return compute_trusts(histories, elapsed_rounds) * (compute_persistence_factors(persistence) >= MIN_WEIGHT)

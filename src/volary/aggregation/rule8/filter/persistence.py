@@ -20,8 +20,8 @@ FREE_EVIDENCE = (2.0, 14.0)
 MAX_RELIEF = 2.0
 """The evidence falls by at most this per round."""
 RECOVERY_ROUNDS = 72.0
-MAX_DIVISORS = (40.0, 10.0)
-"""By cause. An update that nobody opposes may be teaching a pattern, so alignment alone rejects nobody."""
+MAX_DIVISOR = 10.0
+"""An honest bank with unusual data can be opposed for ever, so this limit rejects nobody."""
 
 ROW_TYPE = np.dtype(("<u2", 3))
 """In units of _UNIT: the evidence of opposition, the evidence of alignment, and the divisor minus 1."""
@@ -35,8 +35,8 @@ def record_persistence(
     excesses = np.column_stack([oppositions - TOLERATED_OPPOSITION, alignment_ratios - TOLERATED_ALIGNMENT_RATIO])
     evidence = np.maximum(rows[:, :2] * _UNIT + np.clip(excesses, -MAX_RELIEF, 1.0) * norms[:, None], 0.0)
     divisors = np.maximum(_read_divisors(rows) / (1 + intervals / RECOVERY_ROUNDS), 1.0)
-    raised = np.minimum(divisors[:, None] * (1 + evidence - FREE_EVIDENCE), MAX_DIVISORS).max(axis=1)
-    values = np.column_stack([np.minimum(evidence, FREE_EVIDENCE), np.maximum(divisors, raised) - 1])
+    divisors *= 1 + np.maximum(evidence - FREE_EVIDENCE, 0.0).max(axis=1)
+    values = np.column_stack([np.minimum(evidence, FREE_EVIDENCE), np.minimum(divisors, MAX_DIVISOR) - 1])
     rows[:] = np.rint(values / _UNIT)
 
 
