@@ -96,7 +96,9 @@ def test_attacker_reads_its_weight_in_the_previous_version(monkeypatch):
     assert sum(observed_weights[1:]) == pytest.approx(weight_sum, abs=0.5)
 
 
-@pytest.mark.parametrize(("model", "attack"), [("mlp", "margin_backdoor"), ("residual", "label_flip")])
+@pytest.mark.parametrize(
+    ("model", "attack"), [("mlp", "margin_backdoor"), ("residual", "label_flip"), ("gru", "sign_flip")]
+)
 def test_stock_pytorch_model_trains_under_attack(model, attack):
     result = simulate(model=model, attack=attack, **TINY_RUN)
     assert result.curve[-1].auprc > 2 * result.curve[0].auprc

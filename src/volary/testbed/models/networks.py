@@ -1,4 +1,4 @@
-"""The stock PyTorch networks. Both have about `parameter_count` parameters."""
+"""The stock PyTorch networks. All have about `parameter_count` parameters."""
 
 import math
 from collections.abc import Callable
@@ -15,6 +15,7 @@ EMBEDDING_DEVIATION = 0.01
 MLP_EMBEDDING_SHARE = 0.75
 RESIDUAL_EMBEDDING_SHARE = 0.1
 RESIDUAL_BLOCK_COUNT = 3
+GRU_EMBEDDING_SHARE = 0.75
 
 
 class TabularNetwork(nn.Module):
@@ -42,6 +43,23 @@ class ResidualBlock(nn.Module):
         return inputs.add(self.layers(inputs))
 
 
+class CategoryGru(nn.Module):
+    """Reads the embedded categories as a sequence. The first `feature_count` inputs set its initial state."""
+
+    def __init__(self, feature_count: int, width: int) -> None:
+        super().__init__()
+        self.initial_state = nn.Sequential(nn.Linear(feature_count, width), nn.ReLU())
+        self.gru = nn.GRU(EMBEDDING_WIDTH, width, batch_first=True)
+        self._feature_count = feature_count
+
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        state: torch.Tensor = self.initial_state(inputs[:, : self._feature_count])
+        if inputs.shape[1] > self._feature_count:
+            sequence = inputs[:, self._feature_count :].reshape(len(inputs), -1, EMBEDDING_WIDTH)
+            state = state + self.gru(sequence, state[None])[1][0]
+        return state
+
+
 def create_mlp(settings: ModelSettings) -> TorchModel:
     """Embeddings and two hidden layers with BatchNorm."""
 
@@ -62,6 +80,12 @@ def create_residual_network(settings: ModelSettings) -> TorchModel:
         return [nn.Linear(input_width, width), *blocks, nn.LayerNorm(width), nn.ReLU()]
 
     return _create_model(settings, RESIDUAL_EMBEDDING_SHARE, 2 * RESIDUAL_BLOCK_COUNT, create_layers)
+
+
+def create_gru(settings: ModelSettings) -> TorchModel:
+    """Embeddings and a GRU over the categorical columns."""
+    feature_count = len(settings.schema.numeric_columns) * FEATURES_PER_NUMERIC_COLUMN
+    return _create_model(settings, GRU_EMBEDDING_SHARE, 3, lambda _, width: [CategoryGru(feature_count, width)])
 
 
 def _create_model(

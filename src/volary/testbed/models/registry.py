@@ -10,6 +10,7 @@ MODELS = {
     REFERENCE_MODEL: "volary.testbed.models.reference:ReferenceModel",
     "mlp": "volary.testbed.models.networks:create_mlp",
     "residual": "volary.testbed.models.networks:create_residual_network",
+    "gru": "volary.testbed.models.networks:create_gru",
 }
 
 

@@ -34,7 +34,7 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     late_pattern_seconds: Positive | None = None
     """When a new pattern appears at ten banks. The central model has it from the start."""
     model: str = REFERENCE_MODEL
-    """`reference`, `mlp`, `residual` or `module:factory`."""
+    """`reference`, `mlp`, `residual`, `gru` or `module:factory`."""
     parameter_count: PositiveCount = 100_000
     batch_size: PositiveCount = OptimizerConfig().batch_size
     optimizer: Literal["sgd", "adam"] = "sgd"
