@@ -84,6 +84,46 @@ trainer fits its own patterns, so its mean step hides them. Slow banks have the 
 Slow banks' recall still falls with more work, which is not explained. The fault showed first on held-out seed 900, and was fixed on seeds 1 and 2.
 With the final defaults, seed 900 reaches 93.7%, 96.6% and 96.4% of central in 300 s at 1.28, 10 and 50 steps a second, and slow banks' recall is 75, 73 and 56.
 
+**A path of 12 steps replaced that of 40.** On `issuers` seed 931 with 6 steps a second, 24 trainers reached 90.3% of central, against 86.1% with 40 steps and a
+slightly shorter schedule. With a path of 10, going from 6 to 24 steps a second gave 88.6% and 88.4%. On `payments` seed 931, slow banks' recall at 300 s is 86 with 1.28 steps a second and 82 with 24,
+also without the filter, while the share of central rises from 89.7% to 93.7%. The likely cause of the rest: with few steps, a fast trainer's update is mostly noise and a slow
+one's is not, which favours slow banks. Larger boosts restored the recall (87), and [half-size updates](submit-interval.md#entries-against-rounds) give slow links the same weight without them.
+A horizon of 24 steps instead of 48 gained nothing, and doubled the rejections of honest trainers among six banks.
+
+## Vanishing gradients
+
+An update had its full norm until the mean step was 200 times shorter. Once a small data set is fitted, that amplifies noise. On ULB, 97% of the legitimate records then had the lowest
+possible score, and so had many new frauds. Thirty such updates of one bank erased a category of another bank.
+
+| Largest multiple of the mean step | ULB seeds 930 / 931: balanced accuracy | Six banks, `payments`, long schedule: AUPRC (fall) | `issuers` stream |
+|---|---|---|---|
+| Release 0.7.0 | 91.1 / 91.5 | | |
+| 30 or 40 | 90.2 / 91.1 | 52.4 (1.6) | 87.8% |
+| **8** | 90.7 / 92.9 | 55.1 (0.6) | 88.6% |
+| 8, and ULB's own fraud rate as the reference odds | 92.0 / 93.7 | | |
+
+One of ULB's test frauds is 0.46 points. The consortium's fraud rate would add about a point, and is not in the model specification: no member knows it when the model is created.
+Noise on the frauds' numbers, or replacing a tenth of them, changed balanced accuracy by -1.9 to +1.3. A limit on the whole update instead of each tensor cost the stream 1% to 6%.
+The table's limit is 30. At 12 it gained 2 points on six banks of `issuers`, and cost a `payments` stream about 1%.
+
+## The first updates
+
+On easy data with equal intervals, release 0.7.0 was 1.5 rounds ahead after three rounds. The new trainer was as slow under rule version 7, so the step was not the cause.
+While banks agree, 32 sequential steps that also train the table gain more than their mean. 60 trainers on `clusters`, 10% sign flippers, AUPRC after about three rounds on seeds 930 / 931; and
+100 trainers on a `payments` stream at 68 s:
+
+| First updates | `clusters` | Stream |
+|---|---|---|
+| Release 0.7.0 | 60.8 / 51.3 | |
+| Like all others | 53.2 / 40.1 | 61.6 |
+| An initial server rate of 4 | 57.8 / 40.5 | |
+| Four without the correction, at the fixed norm | - / 43.3 | 60.5 |
+| One plain sum of 32 steps, with four times the table's rate | 59.9 / 48.5 | 61.9 |
+| **Two** | 63.9 / 50.4 | 60.5 |
+| Three | 66.8 / 55.7 | 57.4 |
+
+Only a trainer that begins on the seeded version 0 sends them, so a restart or a successor does not.
+
 ## Small data
 
 Five times as many rounds memorize sooner. The product's simulator, 40 trainers with 20,000 records each, AUPRC at 900 s (largest fall),
@@ -105,3 +145,6 @@ At 1M parameters a record takes 154,000 floating-point operations, so a core wit
 batches of 128, and half of its time is matrix products. Five real `volary train` processes on files of 1 to 2 million records ran 175,000 to 200,000 records per
 CPU second, with reading, evaluation and an update every second, on a machine with three times more runnable processes than cores. At 50M parameters a record takes
 4 million operations: the limit is 22,000 a second, and the optimizer trains 12,000. No kernel was written, since more records no longer improve the model.
+
+On a core whose large products ran at 77 GFLOP/s, the 50M model trained 14,100, 12,000 and 13,500 records a second in batches of 128, 512 and 2,048, or up to 73% of the limit of 19,000. Finishing an update took 0.15 s.
+200,000 a second would need 800 GFLOP/s, or hidden layers of about 128 units instead of 896. The effect of that width on learning was not measured.

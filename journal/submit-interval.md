@@ -35,12 +35,35 @@ have reused the starvation flag, which also halves the density and shows in the 
 |---|---|
 | At least 5 s | At 2 s, S = 128 versions pass in about two minutes, and loops that ignore `should_submit()` would be refused. `volary train` always calls it, and uses 1 s |
 | 125 updates a second in all, but at most 20 s | Half of the store's design rate |
-| 55 KB/s per trainer | Today's 1.1 MB per 20 s, so a model of 50M parameters gains nothing |
+| 55 KB/s per trainer | Today's 1.1 MB per 20 s, so a model of 50M parameters needs [smaller updates](#entries-against-rounds) |
 | 4 times the last upload | Trainers that share a link lengthen each other's uploads, so it does not saturate. This is not measured at 50M parameters |
 
 **Cost.** S is counted in versions, so it now spans about 5 minutes in a small consortium instead of 20. A large model could trade entries for
 rounds: with a quarter of the entries the prototype reached 95.1% at 300 s instead of 97.4%, and with a tenth 89.8%, while 25 s rounds with all
-entries reached 87.9%. So a quarter of the entries every 5 s beats all of them every 20 s. That is not built.
+entries reached 87.9%. So a quarter of the entries every 5 s beats all of them every 20 s.
+
+## Entries against rounds
+
+The product's simulator at 100k parameters, `payments` seed 930, one run each. The entries of an update and the downlink are scaled to the dense layers, so that they have the
+ratios of the 50M model. Seconds to hold 80% of central:
+
+| Entries | 100 trainers | 1,200 trainers |
+|---|---|---|
+| All, every 20 s | 252 | 238 |
+| A quarter, every 20 s | 273 | 291 |
+| A tenth, every 20 s | | over 340 |
+| A tenth, sampled in proportion to their size, every 20 s | | 284 |
+| **Half, every 10 s** | 126 | 158 |
+| A quarter, every 10 s | | 168 |
+| A quarter, every 5 s | 113 | |
+
+Fewer entries at the same interval do not learn equally, so the size does not fall with the roster. The same bytes in twice as many updates are 1.5 to 2 times faster,
+and a quarter adds little for twice the transactions. So updates are half-size wherever bytes or the link set the interval. An update that waits for the full interval stays full,
+so a loop that submits rarely loses nothing.
+
+The largest entries are the same ones in most updates, and the others wait in the residual for rounds. Unbiased sampling has no such delay, and matched the largest entries with 2.5 times fewer.
+It is not built: its noise would dilute the filter's cosines, and raise the norm that attackers may use. A residual decay of 0.4 instead of 0.9 was worse.
+5,000 trainers, and learning at 50M parameters itself, were not simulated. The simulator halves a reduced update's transfer time, but a model of 100k parameters keeps its 4,096 entries.
 
 ## Slow banks
 

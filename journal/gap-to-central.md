@@ -1,0 +1,58 @@
+# The gap to the central model
+
+## Problem
+
+After 30 minutes the reference model had 86% to 88% of central on `issuers`, and `mlp` with AdamW 78%. The target is 95%.
+
+Figures are from the product's simulator on [streams](stream-benchmark.md): one run each, without attackers, as shares of central. Differences under 1% are noise.
+Seeds 930 and 931 of `payments` and `issuers` were tuned on, so `issuers` is no longer a held-out generator.
+
+## The reference model
+
+24 trainers, `issuers` seed 931, 600 s, 1.28 steps a second:
+
+| One change | Share |
+|---|---|
+| None | 72.6% |
+| No filter; dense updates | 73.7%; 73.7% |
+| No weight decay; four times the flattening | 72.6%; 71.7% |
+| The table's norm times 3; times a third | 70.3%; 70.8% |
+| Record weights that are linear and uncapped | 59.5% |
+| Records dealt to the trainers at random | 82.7% |
+| 6 steps a second | 79.7% |
+| The rate is halfway down after 60 rounds instead of 15; after 200 | 79.7%; 81.2% |
+| The same two, with the table's rate unchanged | 78.9%; 81.5% |
+| 6 steps a second, 100 rounds, and a [local path](local-update.md#more-work) of 12 steps | 90.3% |
+
+**The rate fell too soon, and only that of the dense tensors matters.** The schedule had been shortened against attacks of whole banks, which act
+through the table. So tables keep it. With 100 trainers, `issuers` seed 930 at 1,800 s rose from 90.9% to 94.7% with 100 rounds, and to 95.8% with 300.
+A largest record weight of 4 instead of 2 gave 94.6%. In these runs the mean of the banks' own AUPRCs is 104% to 107% of central's: what remains is the largest
+bank, which has a third of the test records and 8% of the weight.
+
+**A long schedule harms small data.** With 100 rounds for all, six banks with 20,000 records per trainer fell by 1.6 points instead of 0.6. The filter also rejected up to 18% of an honest
+AdamW trainer's updates, and two attack tests failed. So the length follows the records that the roster declares. A roster that declares none keeps the short schedule.
+
+Without anchoring, the longer schedule makes `sharded_ascent` by one large bank worse: 3 and 6 AUPRC points on seeds 9100 and 9102, against 16 and 22.
+`false_positives` ended at 28 against 30, and `broad_backdoor` at 51 against 45.
+
+## PyTorch loops
+
+`mlp`, 24 trainers, `payments` seed 931, 450 s, 3 steps a second of 256 records, AdamW at 0.003:
+
+| Change | Share |
+|---|---|
+| None | 86.1% |
+| **Records dealt to the trainers at random** | **95.1%** |
+| AdamW at 0.001 | 83.4% |
+| The short schedule; four times the flattening | 85.7%; 85.6% |
+| An offset for the bank's fraud rate | 85.2% |
+| The offset, and frozen BatchNorm | 87.4% |
+| Those two, and margins like the reference model's | 86.8% |
+| Those two, and dense updates; and [sampled entries](submit-interval.md#entries-against-rounds) | 82.5%; 82.8% |
+| Those two, and the reference model's update in place of AdamW: four settings | 82.7% to 89.3% |
+
+The cause is that the banks differ: with equal data, the unchanged loop meets the target. It is not the sparse format, the server's schedule or the fraud rates.
+**Wrong guess:** that the reference model's update would carry over, which reaches about 95% on this data. Its best setting gained 3 points, needed three changes to the user's loop,
+and left slow banks 78% of their weight. It is not shipped, and the target is missed. Why the same update does less for this network is not known.
+
+With 1.28 steps a second, a rate of 0.01 instead of 0.001 raised the share at 600 s from 73.0% to 79.4%: an update's length sets the step's, so a loop with few steps needs a higher rate.
