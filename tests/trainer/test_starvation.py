@@ -44,10 +44,14 @@ async def test_only_a_slow_uplink_skips_the_delay(monkeypatch, upload_seconds, i
 def test_slow_trainer_sends_a_smaller_update_to_a_starving_store(
     tmp_path, monkeypatch, is_starving, upload_seconds, entry_count
 ):
+    """With a short submit interval, a slow link reduces every early update (test_submit_interval.py)."""
     monkeypatch.setattr(pacing, "STARVATION_START_SECONDS", 0.0 if is_starving else 600.0)
     monkeypatch.setattr(starvation, "MAX_DELAY_SECONDS", 0.0)
     options = {"parameters": SINGLE_UPDATE, "tensors": {"weight": np.zeros(1_000_000, np.float32)}}
-    with run_cluster(tmp_path, **options) as cluster, RecordedTrainer(cluster) as trainer:
+    with (
+        run_cluster(tmp_path, **options) as cluster,
+        RecordedTrainer(cluster, min_submit_interval_seconds=3600.0) as trainer,
+    ):
         trainer.synchronize()
         trainer._session.shared.upload_seconds = upload_seconds
         trainer.flat += np.random.default_rng(0).uniform(1, 2, len(trainer.flat))
