@@ -102,7 +102,7 @@ possible score, and so had many new frauds. Thirty such updates of one bank eras
 | **8** | 90.7 / 92.9 | 55.1 (0.6) | 88.6% |
 | 8, and ULB's own fraud rate as the reference odds | 92.0 / 93.7 | | |
 
-One of ULB's test frauds is 0.46 points. The consortium's fraud rate would add about a point, and is not in the model specification: no member knows it when the model is created.
+On untuned seeds 940 and 941, ULB has 93.4 and 91.1, against 91.9 and 90.2 under release 0.7.0. One of its test frauds is 0.46 points. The consortium's fraud rate would add about a point, and is not in the model specification: no member knows it when the model is created.
 Noise on the frauds' numbers, or replacing a tenth of them, changed balanced accuracy by -1.9 to +1.3. A limit on the whole update instead of each tensor cost the stream 1% to 6%.
 The table's limit is 30. At 12 it gained 2 points on six banks of `issuers`, and cost a `payments` stream about 1%.
 
@@ -119,10 +119,13 @@ While banks agree, 32 sequential steps that also train the table gain more than 
 | An initial server rate of 4 | 57.8 / 40.5 | |
 | Four without the correction, at the fixed norm | - / 43.3 | 60.5 |
 | One plain sum of 32 steps, with four times the table's rate | 59.9 / 48.5 | 61.9 |
-| **Two** | 63.9 / 50.4 | 60.5 |
+| Two | 63.9 / 50.4 | 60.5 |
 | Three | 66.8 / 55.7 | 57.4 |
 
-Only a trainer that begins on the seeded version 0 sends them, so a restart or a successor does not.
+**Not shipped.** With one or two such updates, the only bank with a pattern kept 44% to 47% of its weight instead of 79%, although the pattern was learned.
+
+A PyTorch loop whose updates agree is also slower than under rule version 7, because the rate is lower: after 20 versions of four trainers, its loss was 0.31 against 0.23.
+Less flattening did not change that. An initial rate of 3 or 3.5 with the same tail gave 0.27 and 0.24. It was not checked against the attacks, and is not shipped either.
 
 ## Small data
 
