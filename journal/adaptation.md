@@ -56,6 +56,28 @@ The margin is now scaled by the shared version's AUPRC over the trees': 7 of 8 r
 Fitting the shared version's odds as a constant plus an exponential, so that missed frauds do not flatten them, changed foreign recall by under one point.
 On tuning seed 11 of `benchmarks/adaptation.py`, a quarter of the shared odds would gain 1.3 points of AUPRC and lose 3.5 of foreign recall; none would gain 1.8 and lose 23.
 
+## Following new versions
+Real processes, one run each, on a busy machine (`benchmarks/foreign_pattern.py`: 12 banks, 200k parameters, 256 steps per 10 s).
+After ten minutes, three banks each get 30 frauds of a new pattern whose labels are not final, so 45 train and none is held out.
+
+| Rule for a promotion | Result |
+|---|---|
+| The adapted candidate beats the deployed model | A follower that started with the consortium adapted version 0, and refused version 307, which was 1.8 points lower on its holdout |
+| Or they differ by under 0.3 / sqrt(frauds), and the shared version is better | Kept. The largest bank still stayed at version 16: later versions were 1.5 to 2.2 points lower |
+| The same with `--tolerance 0.005` | It reached version 1120, and no later one |
+
+**The goal of 15 minutes is missed twice.** The head's recall on the pattern was 10% after 5 minutes and 25% after 15, so learning is
+the first limit: the rate has annealed by then. And no deployed model rose above 4%, since none of those versions was promoted.
+
+I had guessed that noise alone holds versions back. It is also a bias: a weak shared version gets a small share of the odds, and a good
+one keeps all of them, which costs about 2 points on the bank's own records. A comparison on those records therefore prefers the model that knows
+no foreign pattern. Comparing only the fitted parts of the two blends would remove the bias, and let a promotion cost those 2 points. It is not built.
+
+## PyTorch modules
+The components and the blend are the reference model's. The trees read the module's own inputs, so a user writes no second feature pipeline. A second
+network as the local model was 1.4 to 2 points behind the trees in the first table. Privacy is marked on submodules, not on tensors, because
+`Module.to` replaces buffers and `deepcopy` drops a parameter's attributes.
+
 ## Format
 Trees are stored as complete binary trees in arrays. Scoring then needs no LightGBM, parses no model text, and ONNX needs only
 standard operators. Categories enter as out-of-fold fraud rates by hash bucket, which the same operators can look up.
