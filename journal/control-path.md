@@ -66,6 +66,8 @@ At 50M parameters two runs shared the machine and its disk, so neither is compar
 | `--rate 40 --cold-start 300 10` | 11, with generator lag of 63 to 141 ms | **One bank in three runs finished** within 165 s. Replicas sent 71 to 86 MB/s, about half of it chunks. Peak p99 was 43, 26 and 17 s |
 
 Those runs gave downloads all that replication left. That showed no gain, and it has a feedback: downloads slow the pushes, whose lower rate admits more downloads.
-The factor of three restores the earlier 40 MB/s from about 26 updates/s on. Neither it nor the gain on an idle store is measured.
+The factor of three restores the earlier 40 MB/s from about 26 updates/s on. The cold start is not measured with it, also on an idle store.
+With it, and alone on 32 cores, 100 updates/s offered gave **74, 85 and 60** merged/s with p99 of 12, 10 and 18 s. That is no gain over 71 to 86, and the worst run is worse.
+The event loop was 85% to 90% busy with about 90 MB/s of payloads, which none of these changes addresses.
 
 A rolling upgrade from 0.7.0 with old trainers (`python -m benchmarks.upgrade`, phases of 35 s, a busy machine) lost nothing. Its longest gap between seals was 13 s.
