@@ -1,4 +1,4 @@
-# A late sign flipper of a small consortium keeps all its weight (open)
+# A late sign flipper of a small consortium kept all its weight
 
 **Found by** an independent tester of the fixes (a model), on real processes, as a lead.
 
@@ -21,3 +21,5 @@ In six simulations of `mlp` at 8 banks, such a trainer kept 56% to 100% of its w
 **Test.** `test_late_sign_flipper_of_a_small_consortium_loses_weight` in `tests/testbed/test_open_attacks.py` is expected to fail.
 
 **Rule version 8.** A lower tolerance in small buffers caught it, and [cost an honest consortium 4 points](../conflict-penalty.md#small-buffers). It was undone.
+
+**Later.** The [persistence limit](../persistence.md) leaves that trainer 35% of its weight, and the test passes.

@@ -1,4 +1,4 @@
-# Attackers that split one direction among them pass the filter (open)
+# Attackers that split one direction among them pass the filter (partly open)
 
 **Found by** the project's adaptive attacks on the [conflict penalty](../conflict-penalty.md).
 
@@ -26,3 +26,5 @@ The last row bounds what invariance to that column can gain, for example by rewr
 records of each bank, is the only complete remedy.
 
 **Tests.** `test_broad_backdoor_of_whole_banks_is_bounded` in `tests/testbed/test_open_attacks.py` is expected to fail.
+
+**Later.** [Anchoring](../anchoring.md) bounds the rows, and that test passes. Harm through a bank's numbers remains.

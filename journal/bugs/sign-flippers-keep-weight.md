@@ -42,3 +42,5 @@ threshold separates them. If they are the largest of 24 trainers, they cost up t
 **Cost.** One more sketch per update, and 8 KB per record.
 
 **Test.** `tests/aggregation/test_response.py`.
+
+**Later.** With the [persistence limit](../persistence.md) and the default submit interval, all of these test cases pass.
