@@ -5,7 +5,7 @@ therefore writes such rows into some of its own records, and shrinks those that 
 
 Invariant: a row that most trainers rarely read keeps an effect of about TOLERATED_SHIFT on a score. All honest
 trainers oppose a larger effect, with a longer step than any gradient gives one row. That also limits what the shared
-model knows about the categories of a single honest bank, which `volary adapt` restores.
+model knows about the categories of a single honest bank.
 """
 
 from collections.abc import Iterable
