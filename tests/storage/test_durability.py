@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import RefusalError, UnavailableError
 from volary.store.config import RetentionConfig
 from volary.store.submit import payload_repair
 
@@ -93,13 +93,31 @@ async def test_nodes_join_and_leave_while_updates_are_pending(tmp_path):
         sliced_id = await cluster.submit_update(cluster.trainer_ids[1])
         assert cluster.count_copies(sliced_id) == 3
         await cluster.add_nodes(3)
-        with pytest.raises(UnavailableError, match="at most two"):
-            await cluster.revoke_nodes(*range(6), timeout=0)
+        for indices in (range(6), range(3, 6)):
+            with pytest.raises(RefusalError, match="at most two"):
+                await cluster.revoke_nodes(*indices)
         for indices in ((0, 1), (2,)):
             await cluster.revoke_nodes(*indices)
             await cluster.stop_nodes(*indices, wipe=True)
             await wait_until(lambda: cluster.count_copies(sliced_id) == 3)
         await cluster.check_merged([whole_id, sliced_id, await cluster.submit_update(cluster.trainer_ids[2])])
+
+
+async def test_the_last_reachable_copy_of_a_pending_update_cannot_be_revoked(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_id, replica = await cluster.submit_update(cluster.trainer_ids[0]), cluster.replicas[0]
+
+        async def fetch_nothing(_):
+            return None
+
+        fetch_envelope, replica.storage.fetch_envelope = replica.storage.fetch_envelope, fetch_nothing
+        await cluster.stop_nodes(0)
+        with pytest.raises(UnavailableError, match="hold some slices"):
+            await cluster.revoke_nodes(1, 2, timeout=0)
+        replica.storage.fetch_envelope = fetch_envelope
+        await cluster.revoke_nodes(1, 2)
+        await cluster.stop_nodes(1, 2, wipe=True)
+        await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
 
 
 async def test_a_node_with_a_full_disk_is_replaced(tmp_path):

@@ -131,6 +131,15 @@ class ShardedCluster(Cluster):
     async def submit_updates(self, trainer_ids):
         return [await self.submit_update(trainer) for trainer in trainer_ids]
 
+    async def register_update(self, registration):
+        """As node 0 does after it has scattered an upload."""
+        client = await self.get_client(self.get_node_id(0))
+
+        async def read_acknowledgement():
+            return (await client.register_updates([registration], 0))[0].acknowledgement
+
+        await wait_until(read_acknowledgement)
+
     def count_copies(self, update_id):
         """Return the lowest number of copies that a slice has on the running nodes."""
         masks = [node.log.get_mask(update_id) for node in self.nodes.values()]

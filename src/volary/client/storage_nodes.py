@@ -31,6 +31,8 @@ class StorageEndpoints:
         self.fingerprints: frozenset[str] = frozenset()
         self.nodes = ReplicaSet(())
         self._bypass_seconds = self._bypass_end = 0.0
+        self._skipped_urls: frozenset[str] = frozenset()
+        """The node that was busy throughout the last pass. It may lie, so the next pass asks only the others."""
 
     @property
     def is_listed(self) -> bool:
@@ -60,6 +62,8 @@ class StorageEndpoints:
         deadline, busy_urls = time.monotonic() + timeout, set[str]()
 
         async def call_node(url: str, stall_timeout: float) -> T:
+            if url in self._skipped_urls:
+                raise UnavailableError("it was busy")
             try:
                 return await attempt(url, stall_timeout)
             except RefusalError as error:
@@ -78,12 +82,13 @@ class StorageEndpoints:
             except (RefusalError, IntegrityError):
                 break
             except UnavailableError as error:
+                self._skipped_urls = frozenset(busy_urls if len(busy_urls) == 1 else ())
                 if not busy_urls:
                     self._start_bypass(error)
                 elif time.monotonic() >= deadline:
                     raise
             else:
-                self._bypass_seconds = 0.0
+                self._bypass_seconds, self._skipped_urls = 0.0, frozenset()
                 return result
         return None
 

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from blake3 import blake3
 from numpy.typing import NDArray
 
 from volary.codec import _native
@@ -18,7 +17,7 @@ from volary.codec.layout import Layout
 from volary.codec.sparse import check_header, count_entries, create_payload
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
-from volary.protocol.update import UpdateHeader, compute_slice_root
+from volary.protocol.update import UpdateHeader, compute_slice_root, hash_piece
 
 MIN_SLICED_SIZE = 2**21
 """A smaller layout has one slice."""
@@ -166,7 +165,7 @@ def validate_piece(layout: Layout, slice_index: int, piece: Buffer) -> None:
 
 
 def hash_pieces(pieces: Sequence[Buffer]) -> list[bytes]:
-    return [blake3(piece).digest() for piece in pieces]
+    return list(map(hash_piece, pieces))
 
 
 def compute_payload_root(layout: Layout, payload: Buffer) -> str:
@@ -180,7 +179,7 @@ def verify_piece(
     """Raise IntegrityError unless `piece` is the one that `header` names for slice `slice_index`."""
     if len(piece_hashes) != get_slice_count(layout) or compute_slice_root(piece_hashes) != header.slice_root:
         raise IntegrityError(f"the {len(piece_hashes)} piece hashes do not have slice_root {header.slice_root!r}")
-    if not 0 <= slice_index < len(piece_hashes) or blake3(piece).digest() != piece_hashes[slice_index]:
+    if not 0 <= slice_index < len(piece_hashes) or hash_piece(piece) != piece_hashes[slice_index]:
         raise IntegrityError(f"the piece of slice {slice_index} does not match its hash")
 
 

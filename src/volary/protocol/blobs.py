@@ -2,11 +2,9 @@
 
 from enum import StrEnum
 
-from blake3 import blake3
-
 from volary.protocol.encoding import Buffer, compute_hash
 from volary.protocol.errors import IntegrityError
-from volary.protocol.update import compute_slice_root, compute_update_id, decode_envelope, decode_pieces
+from volary.protocol.update import compute_slice_root, compute_update_id, decode_envelope, decode_pieces, hash_piece
 
 
 class BlobKind(StrEnum):
@@ -24,7 +22,7 @@ def verify_blob(kind: BlobKind, name: str, data: Buffer) -> None:
     if kind is BlobKind.UPDATE:
         header, body = decode_envelope(data)
         if header.slice_root:
-            is_intact = compute_slice_root([blake3(item).digest() for item in decode_pieces(body)]) == header.slice_root
+            is_intact = compute_slice_root(list(map(hash_piece, decode_pieces(body)))) == header.slice_root
         else:
             is_intact = compute_hash(body) == header.payload_hash
         is_intact &= compute_update_id(header) == name

@@ -39,7 +39,7 @@ class Bundle(msgspec.Struct, frozen=True, array_like=True):
 
     header: UpdateHeader
     signature: Signature
-    piece_hashes: list[bytes]
+    piece_hashes: Annotated[list[Annotated[bytes, msgspec.Meta(max_length=36)]], msgspec.Meta(max_length=32)]
     """Of every slice. Empty if the header has no `slice_root`: piece 0 is then the whole payload."""
     pieces: list[tuple[int, memoryview]]
     """Each with its slice index."""

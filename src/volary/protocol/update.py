@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Annotated, TypeAlias
 
 import msgspec
+from blake3 import blake3
 
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, compute_hash, decode_object, encode_object
 from volary.protocol.roster import Signature
@@ -14,6 +15,7 @@ SliceRoot: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z
 _Pieces: TypeAlias = Annotated[list[memoryview], msgspec.Meta(max_length=32)]
 
 _LENGTH_SIZE = 2
+_PIECE_LENGTH_SIZE = 4
 
 
 class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -58,6 +60,15 @@ def _encode_header(header: UpdateHeader) -> bytes:
     while optional_fields and not optional_fields[-1]:
         optional_fields.pop()
     return encode_object([*fields, *optional_fields])
+
+
+def hash_piece(piece: Buffer) -> bytes:
+    """Return the digest, followed by the size. The holder of one piece can then check the size of the whole update."""
+    return blake3(piece).digest() + len(piece).to_bytes(_PIECE_LENGTH_SIZE, "little")
+
+
+def sum_piece_sizes(piece_hashes: Sequence[bytes]) -> int:
+    return sum(int.from_bytes(piece_hash[-_PIECE_LENGTH_SIZE:], "little") for piece_hash in piece_hashes)
 
 
 def compute_slice_root(piece_hashes: Sequence[bytes]) -> str:

@@ -6,6 +6,7 @@ import msgspec
 
 from volary.codec.layout import Layout
 from volary.codec.slicing import get_slice_count, hash_pieces, split_payload, verify_piece
+from volary.codec.sparse import create_payload, get_max_payload_size
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.protocol.placement import create_mask
@@ -18,6 +19,7 @@ from volary.protocol.update import (
     decode_pieces,
     encode_envelope,
     read_envelope_signature,
+    sum_piece_sizes,
 )
 
 
@@ -61,7 +63,15 @@ def verify_pieces(layout: Layout, bundle: Bundle) -> str:
             verify_piece(layout, header, bundle.piece_hashes, index, piece)
     elif pieces.keys() != {0} or compute_hash(pieces[0]) != header.payload_hash:
         raise IntegrityError(f"a bundle of {header.trainer} does not have payload_hash {header.payload_hash}")
+    size = _compute_joined_size(layout, bundle.piece_hashes) if header.slice_root else len(pieces[0])
+    if size > (max_size := get_max_payload_size(layout)):
+        raise IntegrityError(f"an update of {header.trainer} has {size} bytes, the limit is {max_size}")
     return compute_update_id(header)
+
+
+def _compute_joined_size(layout: Layout, piece_hashes: Sequence[bytes]) -> int:
+    """Each piece repeats the payload's header and trailer."""
+    return sum_piece_sizes(piece_hashes) - (len(piece_hashes) - 1) * len(create_payload(layout, [], 0))
 
 
 def encode_bundle_envelope(bundle: Bundle) -> bytes:

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 
@@ -11,7 +12,7 @@ from volary.codec.slicing import get_slice_count
 from volary.concurrency import map_concurrently
 from volary.identity.roster import MAX_MEMBER_COUNT
 from volary.identity.signatures import Verifier
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.placement import COPY_COUNT, assign_slices
 from volary.protocol.storage import COPIES_PATH, MAX_BATCH_SIZE, Bundle, CopyOrder
 from volary.store.ledger.membership import Membership
@@ -22,6 +23,7 @@ from volary.store.shards.inventories import Inventories
 
 _COPY_STALL_SECONDS = 20.0
 """The node sends nothing while it fetches a batch."""
+_READ_PENALTY_SECONDS = 120.0
 _UNCOMMITTED_VERSION_COUNT = 8
 """Room in the holdings for updates that are pending or abandoned, in versions."""
 
@@ -41,6 +43,8 @@ class StorageNodes:
         max_update_count = MAX_MEMBER_COUNT * (retained_version_count + _UNCOMMITTED_VERSION_COUNT)
         self.holdings = Holdings(get_full_mask(layout), max_update_count)
         self.inventories = Inventories(membership, self.calls, self.holdings)
+        self._penalty_end_times: dict[str, float] = {}
+        """By node whose read has failed. A node with a hung disk still answers its heartbeat."""
 
     async def close(self) -> None:
         await self.inventories.close()
@@ -71,9 +75,15 @@ class StorageNodes:
         return len(self._membership.storage_nodes) >= COPY_COUNT and self.holdings.is_corroborated(update_id)
 
     def check_removal(self, remaining_ids: Collection[str], update_ids: Collection[str]) -> None:
-        """Raise UnavailableError if only nodes outside `remaining_ids` can deliver a slice of one of `update_ids`."""
+        """Raise UnavailableError if only nodes outside `remaining_ids` can deliver a slice of one of `update_ids`.
+
+        Raise RefusalError for COPY_COUNT nodes, which may hold every copy of an update that arrives after this check.
+        """
         node_ids, find_scarce_slices = self.reachable_ids, self.holdings.find_scarce_slices
         if removed_ids := node_ids.difference(remaining_ids):
+            if len(removed_ids) >= COPY_COUNT:
+                message = f"the change revokes {len(removed_ids)} running storage nodes; revoke at most two at a time"
+                raise RefusalError(Reason.ROSTER_INVALID, message)
             kept_ids = node_ids - removed_ids
             if find_scarce_slices(update_ids, 1, kept_ids) != find_scarce_slices(update_ids, 1, node_ids):
                 raise UnavailableError(
@@ -105,9 +115,10 @@ class StorageNodes:
                 if received and not mask & ~get_bundle_mask(self.layout, received[0]):
                     return
             node_ids.remove(node_id)
+            self._record_read_failure(node_id)
 
         while missing_mask:
-            sources = self.holdings.select_sources(update_id, missing_mask, node_ids)
+            sources = self.holdings.select_sources(update_id, missing_mask, self._sort_sources(node_ids))
             if sum(sources.values()) != missing_mask:
                 return None
             await map_concurrently(read_slices, sources.items())
@@ -123,6 +134,7 @@ class StorageNodes:
                 batch = source_orders[start : start + MAX_BATCH_SIZE]
                 if not await self.calls.call_node(node_id, COPIES_PATH, batch, bool, _COPY_STALL_SECONDS):
                     source_ids.remove(batch[0].source_id)
+                    self._record_read_failure(batch[0].source_id)
                     return False
             return True
 
@@ -131,12 +143,20 @@ class StorageNodes:
             for update_id, mask in masks.items():
                 if missing_mask := mask & ~self.holdings.get_mask(node_id, update_id):
                     source_ids = source_ids[1:] + source_ids[:1]
-                    sources = self.holdings.select_sources(update_id, missing_mask, source_ids)
+                    sources = self.holdings.select_sources(update_id, missing_mask, self._sort_sources(source_ids))
                     is_complete &= sum(sources.values()) == missing_mask
                     for source_id, part in sources.items():
                         orders[source_id].append(CopyOrder(update_id, part, source_id))
             if all(await map_concurrently(send_orders, orders.values(), concurrency=4)):
                 return is_complete
+
+    def _record_read_failure(self, node_id: str) -> None:
+        self._penalty_end_times[node_id] = time.monotonic() + _READ_PENALTY_SECONDS
+
+    def _sort_sources(self, node_ids: list[str]) -> list[str]:
+        """Move the nodes whose reads have failed to the end, the most recent failure last."""
+        now = time.monotonic()
+        return sorted(node_ids, key=lambda node_id: max(now, self._penalty_end_times.get(node_id, now)))
 
     def _shuffle_reachable(self) -> list[str]:
         node_ids = sorted(self.reachable_ids)

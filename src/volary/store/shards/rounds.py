@@ -1,21 +1,31 @@
 """Drives the rounds of one step on the storage nodes, and decides which of their outputs count.
 
 Invariant: a slice's output is returned only if AGREEMENT_COUNT different nodes have reported its hash for the inputs
-that this replica gave them. Every slice has three workers, so one that is slow, dead or lying delays nothing.
+that this replica gave them. Every slice has three workers, and no wait depends on a single node.
 """
 
 import asyncio
 import contextlib
 import logging
+import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 
-from volary.concurrency import Notifier, cancel_tasks, map_concurrently
+from volary.concurrency import Notifier, cancel_tasks
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import AGREEMENT_COUNT, list_slices
 from volary.protocol.storage import HOLD_SECONDS, OUTPUTS_PATH, STEPS_PATH, StepCall, StepProgress
 from volary.store.shards.nodes import StorageNodes
+
+LAG_SECONDS = 10.0
+"""A slice without agreement gets one more worker each time this has passed since its first vote of the round."""
+MAX_LAG_SECONDS = 15.0
+"""If every node computes such a slice already, the step fails after this long."""
+DELIVERY_SECONDS = 5.0
+"""An output that has not arrived by then is also requested from another node."""
+_KEEP_ALIVE_SECONDS = 2.0
+"""A worker that waits for slower ones repeats its call, or its node would end the session and drop the outputs."""
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +42,12 @@ class Rounds:
         """Of the current round: the output's hash by slice, and then by node."""
         self._outputs: dict[str, bytes] = {}
         """Of the current round, by hash."""
+        self._lag_start_times: dict[int, float] = {}
+        """Of the current round, by slice: when it got its first vote, or its last spare worker."""
+        self._request_times: dict[str, dict[str, float]] = defaultdict(dict)
+        """Of the current round: when an output was requested, by its hash and then by node."""
+        self._fetches: list[asyncio.Task[None]] = []
+        self._slow_source_ids: set[str] = set()
         self._masks: dict[str, int] = defaultdict(int)
         """By node: the slices that it computes."""
         self._failed_ids: set[str] = set()
@@ -39,24 +55,27 @@ class Rounds:
         self._changed = Notifier()
 
     async def aclose(self) -> None:
-        await cancel_tasks(self._workers)
+        await cancel_tasks([*self._workers, *self._fetches])
 
     async def run_round(self, next_input: bytes) -> list[bytes]:
         """Return each slice's output for all inputs so far, or raise UnavailableError."""
+        await cancel_tasks(self._fetches)
         self._inputs.append(next_input)
         self._input_hashes.append(compute_hash(next_input))
-        self._votes, self._outputs = defaultdict(dict), {}
+        self._votes, self._outputs, self._lag_start_times = defaultdict(dict), {}, {}
+        self._request_times, self._fetches = defaultdict(dict), []
         self._changed.notify_all()
         while True:
             self._start_workers()
             hashes = {index: name for index in self._slices if (name := self._find_agreed_hash(index))}
             if len(hashes) < len(self._slices):
-                await self._changed.wait(HOLD_SECONDS)
-            elif missing := {index: name for index, name in hashes.items() if name not in self._outputs}:
-                await self._fetch_outputs(missing)
+                self._start_spare_workers([index for index in self._lag_start_times if index not in hashes])
+            elif missing := {name: index for index, name in hashes.items() if name not in self._outputs}:
+                self._request_outputs(missing)
             else:
                 self._exclude_dissenters(hashes)
                 return [self._outputs[hashes[index]] for index in self._slices]
+            await self._changed.wait(HOLD_SECONDS)
 
     def _find_agreed_hash(self, index: int) -> str | None:
         for name, count in Counter(self._votes[index].values()).most_common(1):
@@ -70,16 +89,34 @@ class Rounds:
         if len(assignment) < AGREEMENT_COUNT:
             raise UnavailableError(f"{len(assignment)} storage nodes can compute the step, {AGREEMENT_COUNT} must")
         for node_id, mask in assignment.items():
-            if added_mask := mask & ~self._masks[node_id]:
-                self._masks[node_id] |= added_mask
-                self._workers.append(asyncio.create_task(self._run_worker(node_id, added_mask)))
-        for worker in self._workers:
-            if worker.done():
-                worker.result()
+            self._start_worker(node_id, mask)
+        for task in (*self._workers, *self._fetches):
+            if task.done():
+                task.result()
         for index in self._slices:
             worker_ids = {node_id for node_id, mask in assignment.items() if mask >> index & 1}
             if worker_ids <= self._votes[index].keys() and not self._find_agreed_hash(index):
                 raise UnavailableError(f"{', '.join(sorted(worker_ids))} disagree about slice {index}")
+
+    def _start_worker(self, node_id: str, mask: int) -> None:
+        if added_mask := mask & ~self._masks[node_id]:
+            self._masks[node_id] |= added_mask
+            self._workers.append(asyncio.create_task(self._run_worker(node_id, added_mask)))
+
+    def _start_spare_workers(self, lagging_slices: list[int]) -> None:
+        """A node may answer every call and never compute. The slow workers continue, since they may be catching up."""
+        now, masks = time.monotonic(), defaultdict[str, int](int)
+        node_ids = sorted(self._storage.inventories.select_nodes("ready") - self._failed_ids)
+        for index in lagging_slices:
+            spare_ids = [node_id for node_id in node_ids if not self._masks[node_id] >> index & 1]
+            lag_seconds = now - self._lag_start_times[index]
+            if spare_ids and lag_seconds > LAG_SECONDS:
+                masks[min(spare_ids, key=lambda key: (self._masks[key] | masks[key]).bit_count())] |= 1 << index
+                self._lag_start_times[index] = now
+            elif not spare_ids and lag_seconds > MAX_LAG_SECONDS:
+                raise UnavailableError(f"no two storage nodes agreed about slice {index} within {MAX_LAG_SECONDS} s")
+        for node_id, mask in masks.items():
+            self._start_worker(node_id, mask)
 
     def _exclude_node(self, node_id: str, cause: str) -> None:
         if node_id not in self._failed_ids:
@@ -93,11 +130,11 @@ class Rounds:
                 self._exclude_node(node_id, f"its output for slice {index} differs from that of the other nodes")
 
     async def _run_worker(self, node_id: str, mask: int) -> None:
-        sent_count = answered_count = 0
+        sent_count, answered_count, keep_alive_time = 0, 0, 0.0
         try:
             await self._provide_slices(node_id, mask)
             while node_id not in self._failed_ids:
-                if (input_count := len(self._inputs)) == answered_count:
+                if (input_count := len(self._inputs)) == answered_count and time.monotonic() < keep_alive_time:
                     await self._changed.wait(HOLD_SECONDS)
                     continue
                 call = StepCall(mask, self._input_hashes.copy(), self._inputs[sent_count:])
@@ -106,7 +143,7 @@ class Rounds:
                     raise UnavailableError(f"it has {progress.input_count} inputs after it was sent {input_count}")
                 sent_count = input_count if progress.input_count >= input_count else 0
                 if progress.output_hashes and input_count == len(self._inputs):
-                    answered_count = input_count
+                    answered_count, keep_alive_time = input_count, time.monotonic() + _KEEP_ALIVE_SECONDS
                     self._record_votes(node_id, mask, progress)
         except UnavailableError as error:
             self._exclude_node(node_id, str(error))
@@ -116,23 +153,31 @@ class Rounds:
             raise UnavailableError(f"it sent {len(progress.output_hashes)} outputs for {mask.bit_count()} slices")
         for index, name in zip(list_slices(mask), progress.output_hashes, strict=True):
             self._votes[index][node_id] = name
+            self._lag_start_times.setdefault(index, time.monotonic())
         self._outputs.update((compute_hash(output), output) for output in progress.small_outputs)
         self._changed.notify_all()
 
-    async def _fetch_outputs(self, hashes: dict[int, str]) -> None:
-        """Ask one of the nodes that have computed each. A node that fails loses its votes."""
-        requests: dict[str, list[str]] = defaultdict(list)
-        for name, index in {name: index for index, name in hashes.items()}.items():
-            node_ids = [node_id for node_id, vote in self._votes[index].items() if vote == name]
-            requests[min(node_ids, key=lambda node_id: len(requests.get(node_id, ())))].append(name)
+    def _request_outputs(self, slices_by_hash: dict[str, int]) -> None:
+        """Ask one of the nodes that have computed each, and another one every DELIVERY_SECONDS."""
+        now, requests = time.monotonic(), defaultdict[str, list[str]](list)
+        for name, index in slices_by_hash.items():
+            voter_ids = {node_id for node_id, vote in self._votes[index].items() if vote == name}
+            request_times = self._request_times[name]
+            if all(now - request_times[key] > DELIVERY_SECONDS for key in voter_ids & request_times.keys()):
+                self._slow_source_ids.update(request_times)
+                if node_ids := sorted(voter_ids - request_times.keys()):
+                    node_id = min(node_ids, key=lambda key: (key in self._slow_source_ids, len(requests.get(key, ()))))
+                    requests[node_id].append(name)
+                    request_times[node_id] = now
+        self._fetches += [asyncio.create_task(self._fetch_outputs(*request)) for request in requests.items()]
 
-        async def fetch_from_node(node_id: str) -> None:
-            with contextlib.suppress(UnavailableError):
-                outputs = await self._storage.calls.call_node(node_id, OUTPUTS_PATH, requests[node_id], list[bytes])
-                self._outputs.update((compute_hash(output), output) for output in outputs)
-            if not self._outputs.keys() >= set(requests[node_id]):
-                self._exclude_node(node_id, "it did not deliver the outputs that it had reported")
-                for votes in self._votes.values():
-                    votes.pop(node_id, None)
-
-        await map_concurrently(fetch_from_node, requests, len(requests))
+    async def _fetch_outputs(self, node_id: str, names: list[str]) -> None:
+        """A node that fails loses its votes."""
+        with contextlib.suppress(UnavailableError):
+            outputs = await self._storage.calls.call_node(node_id, OUTPUTS_PATH, names, list[bytes])
+            self._outputs.update((compute_hash(output), output) for output in outputs)
+        if not self._outputs.keys() >= set(names):
+            self._exclude_node(node_id, "it did not deliver the outputs that it had reported")
+            for votes in self._votes.values():
+                votes.pop(node_id, None)
+        self._changed.notify_all()

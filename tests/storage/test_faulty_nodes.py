@@ -1,0 +1,175 @@
+"""Storage nodes that answer their heartbeat, but hang, lie or collude with a trainer."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.storage.test_distributed_step import commit_on_nodes, intercept_step
+from tests.storage.test_requests import sign_update
+from tests.support.cluster import wait_until
+from tests.support.storage import ShardedCluster
+from volary.codec.slicing import hash_pieces, split_payload
+from volary.codec.sparse import get_max_payload_size
+from volary.protocol import storage as messages
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.storage import Bundle, Registration, StepProgress
+from volary.protocol.update import compute_slice_root, compute_update_id
+from volary.storage import step_sessions
+from volary.store.commit import sharded_step
+from volary.store.shards import rounds
+from volary.store.shards.bundles import select_pieces
+
+pytestmark = pytest.mark.integration
+
+
+@pytest.fixture(autouse=True)
+def disable_step_timeout(monkeypatch):
+    """No test here may pass because the whole step timed out."""
+    monkeypatch.setattr(sharded_step, "STEP_TIMEOUT", 3600.0)
+
+
+async def withhold_progress(call, progress):
+    await asyncio.sleep(messages.HOLD_SECONDS)
+    return StepProgress(progress.input_count, [], [])
+
+
+def intercept_calls(cluster, intercept):
+    """The coroutine `intercept(node_id, path)` precedes each call of replica 0 to a storage node."""
+    calls = cluster.replicas[0].storage.calls
+    call_node = calls.call_node
+
+    async def call_intercepted(node_id, path, *arguments):
+        await intercept(node_id, path)
+        return await call_node(node_id, path, *arguments)
+
+    calls.call_node = call_intercepted
+
+
+async def test_a_spare_node_computes_the_slices_of_two_that_hang(tmp_path, monkeypatch):
+    monkeypatch.setattr(rounds, "LAG_SECONDS", 0.2)
+    monkeypatch.setattr(rounds, "MAX_LAG_SECONDS", 3600.0)
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        for index in (0, 1):
+            intercept_step(cluster.nodes[index], withhold_progress)
+        await commit_on_nodes(cluster)
+
+
+async def test_a_replica_computes_the_step_itself_if_two_of_three_nodes_hang(tmp_path, monkeypatch):
+    monkeypatch.setattr(rounds, "MAX_LAG_SECONDS", 0.2)
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        for index in (0, 1):
+            intercept_step(cluster.nodes[index], withhold_progress)
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+
+
+async def test_an_output_that_trickles_is_fetched_from_another_node(tmp_path, monkeypatch):
+    monkeypatch.setattr(step_sessions, "_MAX_SMALL_OUTPUT_BYTES", 0)
+    monkeypatch.setattr(rounds, "DELIVERY_SECONDS", 0.2)
+    slow_ids = []
+
+    async def block_first_source(node_id, path):
+        if path == messages.OUTPUTS_PATH and node_id == (slow_ids or [node_id])[0]:
+            slow_ids.append(node_id)
+            await asyncio.Event().wait()
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        intercept_calls(cluster, block_first_source)
+        await commit_on_nodes(cluster)
+        assert slow_ids
+
+
+async def test_a_session_stays_in_use_while_it_waits_for_a_slower_node(tmp_path, monkeypatch):
+    """A node ends a session that no replica has called for IDLE_SECONDS, and its outputs with it."""
+    monkeypatch.setattr(rounds, "_KEEP_ALIVE_SECONDS", 0.05)
+    answer_counts, is_released = [0] * 3, asyncio.Event()
+
+    async def count_answers(call, progress, index):
+        answer_counts[index] += bool(progress.output_hashes)
+        return await withhold_progress(call, progress) if index and not is_released.is_set() else progress
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        for index, node in cluster.nodes.items():
+            intercept_step(node, lambda call, progress, index=index: count_answers(call, progress, index))
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:3])
+        await wait_until(lambda: answer_counts[0] > 3)  # Without repeated calls, each of two attempts makes one.
+        is_released.set()
+        await cluster.check_merged(update_ids)
+
+
+async def test_a_node_that_claims_slices_which_it_lacks_changes_nothing(tmp_path):
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        log = cluster.nodes[0].log
+        list_changes = log.list_changes
+        log.list_changes = lambda cursor: dict.fromkeys(list_changes(cursor), 2**32 - 1)
+
+        async def read_nothing(masks):
+            return [None] * len(masks)
+
+        log.read_bundles = read_nothing
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
+        await cluster.stop_nodes(1, wipe=True)
+        await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
+
+
+async def test_a_node_whose_reads_fail_is_asked_last(tmp_path):
+    failure_count = 0
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+
+        async def fail_reads(node_id, path):
+            nonlocal failure_count
+            if (node_id, path) == (cluster.get_node_id(0), messages.READS_PATH):
+                failure_count += 1
+                raise UnavailableError("injected")
+
+        update_id, storage = await cluster.submit_update(cluster.trainer_ids[0]), cluster.replicas[0].storage
+        intercept_calls(cluster, fail_reads)
+        while not failure_count:
+            assert await storage.fetch_envelope(update_id)
+        for _ in range(30):
+            assert await storage.fetch_envelope(update_id)
+        assert failure_count == 1
+
+
+@pytest.mark.parametrize("is_sliced", [True, False])
+async def test_a_node_and_a_trainer_cannot_store_an_update_above_the_size_limit(tmp_path, is_sliced):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        header, payload = cluster.create_update(cluster.trainer_ids[0])
+        max_size = get_max_payload_size(cluster.layout)
+        if is_sliced:  # Each piece is below the limit.
+            pieces = [piece.ljust(max_size // 2) for piece in split_payload(cluster.layout, payload)]
+            header = replace(header, slice_root=compute_slice_root(piece_hashes := hash_pieces(pieces)))
+        else:
+            pieces, piece_hashes = [bytes(max_size + 1)], []
+            header = replace(header, payload_hash=compute_hash(pieces[0]))
+        bundle = Bundle(header, sign_update(cluster, header), piece_hashes, list(enumerate(map(memoryview, pieces))))
+        assert not await cluster.nodes[0].calls.push_bundle(cluster.get_node_id(1), select_pieces(bundle, 1))
+        assert not cluster.nodes[1].log.get_mask(compute_update_id(header))
+
+
+async def test_malformed_pieces_of_a_node_and_a_trainer_are_rejected_as_an_audit_recomputes(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        header, payload = cluster.create_update(cluster.trainer_ids[0])
+        pieces = split_payload(cluster.layout, payload)[::-1]
+        header = replace(header, slice_root=compute_slice_root(piece_hashes := hash_pieces(pieces)))
+        update_id, signature = compute_update_id(header), sign_update(cluster, header)
+        bundle = Bundle(header, signature, piece_hashes, list(enumerate(map(memoryview, pieces))))
+        await cluster.nodes[0].scatter.store_bundle(update_id, bundle)
+        await cluster.register_update(Registration(header, signature, len(payload), is_stored=True))
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[1:3]))
+        (outcome,) = await cluster.wait_for_outcomes([update_id])
+        assert (outcome.state, outcome.reason) == ("rejected", Reason.PAYLOAD_MALFORMED)
+
+
+async def test_a_node_that_claims_overload_does_not_keep_a_trainer_from_the_replicas(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.client.storage_nodes._TIMEOUT_SECONDS", 0.5)
+
+    async def claim_overload(*_):
+        raise RefusalError(Reason.RATE_LIMITED, "false")
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        cluster.nodes[0].submissions.submit_update = claim_overload
+        await cluster.stop_nodes(1)
+        assert cluster.is_on_replica(await cluster.submit_update(cluster.trainer_ids[0]))
