@@ -204,6 +204,23 @@ def test_deferral_needs_faults_at_three_storage_nodes(kind, node_count, expected
     assert find_codes(history, create_chain(deferred_ids=("c1",))) == expected_codes
 
 
+@pytest.mark.parametrize(
+    ("kind", "end_time", "expected_codes"),
+    [("kill", 5.5, set()), ("kill", 4.5, {"update_skipped"}), ("clock_skew", 9, {"update_skipped"})],
+)
+def test_deferral_needs_three_storage_nodes_that_are_unreadable_at_once(kind, end_time, expected_codes):
+    update = [SubmitEvent("c/1", "c1", 0, time=1), AckEvent("c/1", "c1", time=2)]
+    node_ids = [f"storage-{index}/storage" for index in range(3)]
+    faults = [
+        *(NodeEvent(name, Role.STORAGE, True, time=0) for name in node_ids),
+        FaultEvent(kind, node_ids[0], time=3),
+        FaultEndEvent(kind, node_ids[0], 0, time=end_time),
+        *(FaultEvent("kill", name, 1, time=5) for name in node_ids[1:]),
+    ]
+    history = [*create_history(), *update, *faults, OutcomeEvent("monitor", "c1", UpdateState.PENDING, time=52)]
+    assert find_codes(history, create_chain(deferred_ids=("c1",))) == expected_codes
+
+
 def test_version_without_merged_update_does_not_end_commit_gap():
     chain = [*create_chain(), ChainEntry(3, "h3", "h2", 50, (), (RejectedEntry("b2", "b/1", "opposed"),))]
     assert find_codes(create_history(stop_time=100), chain) == {"commit_gap"}

@@ -35,6 +35,8 @@ from volary.testbed.scenario.faults import SEQUENCE_KINDS, STATE_LOSS_KINDS, Kin
 
 MAX_COMMIT_GAP_SECONDS = 60.0
 _PAYLOAD_LOSS_KINDS = (*STATE_LOSS_KINDS, *SEQUENCE_KINDS, Kind.CORRUPTED_BLOB)
+_READABLE_SLICE_KINDS = (Kind.CLOCK_SKEW, Kind.FULL_DISK)
+"""A storage node with such a fault must still deliver its slices."""
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -125,7 +127,8 @@ def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
     """An update that was acknowledged before another was submitted has its outcome no later than that one.
 
     Each seal that defers it allows one more version, if a fault can have destroyed a copy of its payload at a replica,
-    or faults can have reached every copy of one of its slices.
+    or simultaneous faults can have made every copy of one of its slices unreadable. A fault at a storage node ends
+    when the copies are restored.
     """
     submit_times = (
         max((record.submits[u.update_id].time for u in entry.updates if u.update_id in record.submits), default=0.0)
@@ -153,7 +156,12 @@ def _is_deferred(record: RunRecord, update_id: str, version: int) -> bool:
         if fault.time < entry.time and submit.time < end_times.get((fault.number, fault.target), math.inf)
     ]
     storage_ids = {event.node for event in record.select_events(NodeEvent) if event.role is Role.STORAGE}
-    if len(storage_ids.intersection(fault.target for fault in faults)) >= COPY_COUNT:
+    outages = [
+        (fault.target, fault.time, end_times.get((fault.number, fault.target), math.inf))
+        for fault in faults
+        if fault.target in storage_ids and fault.kind not in _READABLE_SLICE_KINDS
+    ]
+    if any(len({node for node, start, end in outages if start <= time < end}) >= COPY_COUNT for _, time, _ in outages):
         return True
     return any(fault.kind in _PAYLOAD_LOSS_KINDS and fault.target not in storage_ids for fault in faults)
 
