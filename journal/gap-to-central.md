@@ -59,11 +59,11 @@ With 1.28 steps a second, a rate of 0.01 instead of 0.001 raised the share at 60
 
 ## Untuned seeds
 
-[Performance](../docs/performance.md#simulated-learning) has seeds 940 and 941. Those runs had two changes that were then [dropped](local-update.md#the-first-updates), an initial rate of 3
-and two plain first updates, and an earlier form of anchoring. On the tuning seed, the plain updates cost 1.7 points after a minute, and a rate of 4 changed the time to 80% by 1 s.
+[Performance](../docs/performance.md#simulated-learning) has seeds 940 and 941. The reference model's runs had two plain first updates, which were then [dropped](local-update.md#the-first-updates).
+Seed 941 and the PyTorch runs had an initial rate of 3, which was dropped too, and seed 941 an earlier form of anchoring. On the tuning seed, the plain updates cost 1.7 points after a minute, and a rate of 4 changed the time to 80% by 1 s.
 
-With 1,200 trainers and 10% sign flippers, 80% took 119 s against 259 s for release 0.7.0, so the factor of 2.2 has not improved. With 100 trainers, thirteen variations of the rates, norms, averaging,
+With 1,200 trainers and 10% sign flippers, 80% took 128 s against 259 s for release 0.7.0 (119 s with the rate of 3), so the factor of about 2 has not improved. With 100 trainers, thirteen variations of the rates, norms, averaging,
 flattening and margins gave 80 to 105 s against 82 s: the first 16 rounds cannot be shortened by a constant. Only shorter rounds would help, and the store limits those to 125 updates a second.
 
-In the same runs the filter left slow trainers 83% to 86% of their weight on `issuers`, and 37% on `payments`, where the lowest was 3%. Before anchoring and the limit on persistent opposition,
+In the same runs the filter left slow trainers 86% to 89% of their weight on `issuers`, and 73% on `payments`, where the lowest was 9% (37% and 3% with the rate of 3). Before anchoring and the limit on persistent opposition,
 seed 930 of `issuers` had 100%. The cause was not traced.
