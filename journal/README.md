@@ -8,6 +8,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [A benchmark with 1 to 40 million records per trainer](stream-benchmark.md)
 - [A benchmark that behaves like payments data](realistic-benchmark.md)
 - [The normalized step of rule version 8](normalized-step.md)
+- [The gap to the central model](gap-to-central.md)
 - [The reference trainer's update](local-update.md)
 - [How often trainers submit](submit-interval.md)
 - [The server optimizer of rule version 6](server-optimizer.md)
@@ -28,7 +29,10 @@ One file per design decision: the problem, each option with its numbers, and wha
 
 ## Attacks and privacy
 
+- [Anchoring the rows that few banks read](anchoring.md)
+- [A majority computes the evaluation](certified-evaluation.md)
 - [The conflict penalty](conflict-penalty.md)
+- [The persistence limit](persistence.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
 - [The response test, and bounded scores](response-test.md)
@@ -39,6 +43,8 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Measurements of rule version 6](robustness-matrix.md)
 - [K and f follow the trainers that take part](participation.md)
 - [Who sent which update](attribution.md)
+- [Updates omit the categories with few frauds](category-support.md)
+- [Differential privacy, with time as the budget](differential-privacy.md)
 - [Secure aggregation is deferred](secure-aggregation.md)
 
 ## The store
@@ -60,6 +66,10 @@ One file per design decision: the problem, each option with its numbers, and wha
 ## Speed and scale
 
 - [Sharding the payloads and the step](sharding.md)
+- [The step on slices](sliced-step.md)
+- [Checkpoints and archived segments](archive.md)
+- [The control path at 5,000 trainers](control-path.md)
+- [One failover policy, and no timeouts at a live replica](failover-policy.md)
 - [The sparse format](codec.md)
 - [The step's kernels](step-kernels.md)
 - [Store throughput: payload log, overload and download pacing](store-throughput.md)
