@@ -26,7 +26,8 @@ from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Roster
 from volary.protocol.update import compute_update_id
 from volary.store.blobs.directory import Blob
-from volary.store.ledger.view import CUT_AT_OWN_REVISION
+from volary.store.ledger.view import CUT_AT_OWN_REVISION, INBOX_PREFIX, SEAL_KEY, InboxValue, encode_versioned
+from volary.store.metadata.interface import Transaction
 from volary.store.quorum.verdicts import Verdict
 from volary.store.segments import directory as archive_directory
 from volary.store.segments.catalog import Catalog, save_catalog
@@ -327,17 +328,35 @@ async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_pa
             assert replica.archiver.find_catalog(3) is None
 
 
+async def verify_discarded_buffer(cluster, liar, update_id, value):
+    """Let replica 1 verify a seal of `liar` that rejects the inbox entry `value` without reading its payload."""
+    trainer_key, head = INBOX_PREFIX + cluster.trainer_ids[0], (await liar.replica.ledger.refresh()).head
+    parent_seal = decode_object(liar.replica.chain.get_manifests(head.version, head.version)[0], Manifest).seal
+    seal = replace(parent_seal, version=head.version + 1, cut=CUT_AT_OWN_REVISION, is_discarded=True)
+    puts = [(trainer_key, encode_object(InboxValue(update_id, 1, *value))), (SEAL_KEY, encode_versioned(seal))]
+    await liar.replica.supervisor.metadata.transact([Transaction([], puts)])
+    replica = cluster.replicas[1]
+    await replica.chain_verifier.verify_buffer((await replica.ledger.refresh()).get_sealed_buffer())
+
+
 async def test_replay_of_an_archived_update_is_not_signed(tmp_path, monkeypatch):
-    async with start_aged_cluster(tmp_path, 3, head_version=7) as (cluster, history):
-        monkeypatch.setattr("volary.store.quorum.chain_verifier._ARCHIVE_TIMEOUT_SECONDS", 60)
+    async with start_aged_cluster(tmp_path, 3, head_version=7) as (cluster, _):
+        for replica in cluster.replicas.values():
+            monkeypatch.setattr(replica.committer, "_compute_version", refuse_repair)
         liar, header = FaultyReplica(cluster.replicas[0], monkeypatch), cluster.create_update(cluster.trainer_ids[0])[0]
-        seal = replace(
-            decode_object(history[7][0], Manifest).seal, version=8, cut=CUT_AT_OWN_REVISION, is_discarded=True
-        )
-        await liar.write_ledger(seal=seal, updates=[(compute_update_id(header), replace(header, base_version=7))])
-        replica = cluster.replicas[1]
-        with pytest.raises(UnavailableError, match="already has an outcome in version 1"):
-            await replica.chain_verifier.verify_buffer((await replica.ledger.refresh()).get_sealed_buffer())
+        update_id, recent_header = compute_update_id(header), replace(header, base_version=7)
+        replays = [(0, header), (7, header), (7, recent_header), (7, None)]
+        for value in replays:
+            with pytest.raises(UnavailableError, match="already has an outcome in version 1"):
+                await verify_discarded_buffer(cluster, liar, update_id, value)
+        monkeypatch.setattr(archive_directory.ArchiveDirectory, "find_locations", refuse_repair)
+        for value in replays:
+            with pytest.raises(UnavailableError, match="cannot search every archived version"):
+                await verify_discarded_buffer(cluster, liar, update_id, value)
+        await verify_discarded_buffer(cluster, liar, compute_update_id(recent_header), (7, recent_header))
+        future_header = replace(header, base_version=8)
+        with pytest.raises(UnavailableError, match="later base_version 8"):
+            await verify_discarded_buffer(cluster, liar, compute_update_id(future_header), (8, future_header))
 
 
 async def test_read_errors_in_the_archive_end_without_a_restart(tmp_path, monkeypatch):

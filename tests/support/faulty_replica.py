@@ -49,6 +49,6 @@ class FaultyReplica:
         """Write through its own etcd member, without any comparison. `updates` are pairs of an ID and a header."""
         puts = [(key, encode_versioned(value)) for key, value in ((HEAD_KEY, head), (SEAL_KEY, seal)) if value]
         for update_id, header in updates:
-            value = InboxValue(update_id, header.sequence, header.base_version)
+            value = InboxValue(update_id, header.sequence, header.base_version, header)
             puts.append((INBOX_PREFIX + header.trainer, encode_object(value)))
         await self.replica.supervisor.metadata.transact([Transaction([], puts)])

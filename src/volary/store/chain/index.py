@@ -210,9 +210,7 @@ class ChainIndex:
         if self._database.get_archived_version() < catalog.last_version:
             await self._run_write(lambda: self._database.set_archived_version(catalog.last_version))
 
-    async def find_archived_outcome(
-        self, update_id: str, min_version: int = 0, asks_peers: bool = True
-    ) -> Outcome | None:
+    async def find_archived_outcome(self, update_id: str, min_version: int = 0) -> Outcome | None:
         """Return None only if no archived version from `min_version` on has the update."""
 
         async def select_outcome(manifests: SegmentManifests, position: int) -> Outcome | None:
@@ -221,7 +219,7 @@ class ChainIndex:
 
         if min_version >= self.first_hot_version:
             return None
-        return await self.segments.search_versions(update_id, select_outcome, min_version, asks_peers)
+        return await self.segments.search_versions(update_id, select_outcome, min_version)
 
     def get_delta_hashes(self, first: int, last: int) -> dict[int, str]:
         """Return the hash of each version from `first` to `last`, except version 0 and skipped numbers."""

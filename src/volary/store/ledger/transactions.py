@@ -58,7 +58,7 @@ _MAX_READ_GAP_SECONDS = 2.0
 
 
 def _create_deferral_put(entry: InboxEntry) -> tuple[str, bytes]:
-    value = InboxValue(entry.update.update_id, entry.sequence, entry.update.base_version)
+    value = InboxValue(entry.update.update_id, entry.sequence, entry.update.base_version, entry.header)
     return INBOX_PREFIX + entry.update.trainer, encode_object(value)
 
 
@@ -178,7 +178,7 @@ class Ledger:
             require_version_at_most(SEAL_KEY, header.base_version + view.roster.parameters.max_staleness),
             *view.require_unchanged(ROSTER_KEY, CONTROL_KEY),
         ]
-        value = encode_object(InboxValue(update_id, header.sequence, header.base_version))
+        value = encode_object(InboxValue(update_id, header.sequence, header.base_version, header))
         return await self._inbox_writes.enqueue(Transaction(comparisons, [(key, value)]))
 
     async def _write_inbox_batch(self, transactions: list[Transaction]) -> list[bool]:

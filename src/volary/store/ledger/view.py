@@ -17,7 +17,7 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Head, SealedBuffer
 from volary.protocol.participation import Participation, select_participation
 from volary.protocol.roster import Parameters, Roster, Signed
-from volary.protocol.update import BufferEntry, UpdateHeader
+from volary.protocol.update import BufferEntry, UpdateHeader, compute_update_id
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
 
@@ -106,12 +106,16 @@ class InboxValue(msgspec.Struct, frozen=True, array_like=True):
     update_id: str
     sequence: int
     base_version: int
+    header: UpdateHeader | None = None
+    """It proves that `base_version` belongs to `update_id`. Release 0.7.0 neither writes nor reads it."""
 
 
 class InboxEntry(msgspec.Struct, frozen=True):
     update: BufferEntry
     sequence: int
     revision: int
+    header: UpdateHeader | None = None
+    """None unless it has the ID and the base version of `update`."""
 
 
 def encode_versioned(value: LedgerHead | Seal) -> bytes:
@@ -248,7 +252,10 @@ class LedgerView:
         trainer = entry.key.removeprefix(INBOX_PREFIX)
         value = decode_object(entry.value, InboxValue)
         update = BufferEntry(value.update_id, trainer, value.base_version)
-        self.inbox[trainer] = self.pending[value.update_id] = InboxEntry(update, value.sequence, entry.revision)
+        header = value.header
+        if header and (compute_update_id(header), header.base_version) != (value.update_id, value.base_version):
+            header = None
+        self.inbox[trainer] = self.pending[value.update_id] = InboxEntry(update, value.sequence, entry.revision, header)
         return value.update_id
 
     def _apply_singleton(self, entry: Entry, rosters: Mapping[str, Roster]) -> None:

@@ -16,7 +16,6 @@ import msgspec
 
 from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.signatures import Verifier
-from volary.protocol.admission import get_sealed_rejection_reason
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object, encode_object
@@ -30,9 +29,6 @@ from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import LedgerHead
 from volary.store.peers.replication import ReplicatedBlobs
-
-_ARCHIVE_TIMEOUT_SECONDS = 1.0
-"""Per buffer."""
 
 logger = logging.getLogger(__name__)
 
@@ -145,26 +141,28 @@ class ChainVerifier:
                 raise IntegrityError(f"its parent is version {self.head.version}")
             if seal.rollback and seal.rollback.record_hash != self._get_manifest(seal.rollback.version).record_hash:
                 raise IntegrityError(f"its rule state is not that of version {seal.rollback.version}")
-            outcomes = self._chain.get_outcomes(entry.update_id for entry in buffer.entries)
-            for update_id, outcome in (outcomes | await self._find_archived_outcomes(buffer, roster)).items():
+            for outcome in await self._find_outcomes(buffer):
                 if outcome.version != seal.version:
-                    raise IntegrityError(f"update {update_id} already has an outcome in version {outcome.version}")
+                    raise IntegrityError(
+                        f"update {outcome.update_id} already has an outcome in version {outcome.version}"
+                    )
 
-    async def _find_archived_outcomes(self, buffer: SealedBuffer, roster: Roster) -> dict[str, Outcome]:
-        """The step checks the base version of each update that it reads, and an outcome is later than that. Any other
-        update can only be rejected again, so it is compared with as much of the archive as responds in time."""
-        chain, outcomes, unread_ids = self._chain, [], []
-        for entry in buffer.entries if chain.first_hot_version else ():
-            if get_sealed_rejection_reason(entry, buffer.seal, roster):
-                unread_ids.append(entry.update_id)
-            elif entry.base_version < chain.first_hot_version:
-                outcomes.append(await chain.find_archived_outcome(entry.update_id, entry.base_version))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_ARCHIVE_TIMEOUT_SECONDS):
-                for update_id in unread_ids:
-                    with contextlib.suppress(UnavailableError):
-                        outcomes.append(await chain.find_archived_outcome(update_id, asks_peers=False))
-        return {outcome.update_id: outcome for outcome in outcomes if outcome}
+    async def _find_outcomes(self, buffer: SealedBuffer) -> list[Outcome]:
+        """Return every outcome of the updates in the current `buffer`, or raise UnavailableError.
+
+        Invariant: an outcome is later than the base version in the update's header. So only an update whose base
+        version is archived, or whose inbox entry lacks the header, needs the archive.
+        """
+        pending, min_versions = self._ledger.view.pending, {}
+        for entry in buffer.entries:
+            if entry.base_version >= buffer.seal.version:
+                raise IntegrityError(f"update {entry.update_id} has the later base_version {entry.base_version}")
+            min_versions[entry.update_id] = entry.base_version + 1 if pending[entry.update_id].header else 0
+        outcomes = list(self._chain.get_outcomes(min_versions).values())
+        for update_id, min_version in min_versions.items():
+            if outcome := await self._chain.find_archived_outcome(update_id, min_version):
+                outcomes.append(outcome)
+        return outcomes
 
     def _get_manifest(self, version: int) -> Manifest:
         for data in self._chain.get_manifests(version, version):
