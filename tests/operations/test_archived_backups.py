@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.archiving import read_history, shorten_segments, wait_until_archived
-from tests.support.restore import create_backup, lose_disks, restore_store
+from tests.support.restore import create_backup, lose_disks, prepare_replicas, restore_store, sign_epoch
 from tests.support.retention import ModelCluster, create_retention
 from volary.client.download import download_version
 from volary.identity.signatures import Verifier
@@ -15,6 +15,7 @@ from volary.operations.audit import AuditScope, audit_store
 from volary.operations.backup_audit import audit_backup
 from volary.protocol.errors import InputError, IntegrityError
 from volary.store.recovery.backup import open_backup, write_backup
+from volary.store.recovery.installation import install_epoch
 
 pytestmark = pytest.mark.integration
 
@@ -128,3 +129,34 @@ async def test_backup_names_a_damaged_segment(tmp_path):
         await cluster.stop_replica(0)
         flip_byte(path := next(cluster.configs[0].data_directory.glob("archive/12-15.*")), -1)
         assert write_backup(cluster.configs[0].data_directory, tmp_path / "backup").unreadable_paths == [str(path)]
+
+
+async def test_incremental_backup_does_not_inherit_damage(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await age_store(cluster)
+        first, second = await create_backup(cluster), tmp_path / "second"
+        flip_byte(next(first.glob("archive/8-11.*")), 100)
+        flip_byte(next(first.glob("archive/12-15.*")), -1)
+        await cluster.stop_replica(0)
+        assert write_backup(cluster.configs[0].data_directory, second, first).unreadable_paths == []
+        report = audit_directory(cluster, second)
+        assert (report.findings, report.merged_count) == ([], 18)
+
+
+async def test_restore_replaces_a_damaged_segment_in_archive_directory_and_refuses_a_damaged_source(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        history, backup = await age_store(cluster), await create_backup(cluster)
+        await cluster.stop_replica(0)
+        (cluster.configs[0].data_directory / "archive").rename(target := tmp_path / "cold")
+        config = cluster.configs[0] = replace(cluster.configs[0], archive_directory=target)
+        flip_byte(next(target.glob("12-15.*")), -1)
+        await lose_disks(cluster)
+        epoch_directory, _ = sign_epoch(cluster, [*prepare_replicas(cluster, [0]), backup])
+        flip_byte(path := next(epoch_directory.glob("archive/12-15.*")), -1)
+        with pytest.raises(InputError, match="is damaged"):
+            install_epoch(config, epoch_directory)
+        flip_byte(path, -1)
+        install_epoch(config, epoch_directory)
+        assert (target / path.name).read_bytes() == path.read_bytes()
+        await cluster.start_replicas(0)
+        assert await read_history(cluster.admin, 19) == history

@@ -114,7 +114,7 @@ def test_damaged_run_never_omits_an_entry(tmp_path):
 async def test_merged_runs_find_every_name_and_stay_few(tmp_path, monkeypatch):
     monkeypatch.setattr(runs, "_SLICE_ENTRY_BITS", 7)
     monkeypatch.setattr(runs, "_BUCKET_ENTRY_BITS", 4)
-    rng, directory, segments, expected = random.Random(0), ArchiveDirectory(tmp_path, 0), [], {}
+    rng, directory, segments, expected = random.Random(0), ArchiveDirectory(tmp_path, 0, "store0/replica"), [], {}
     for ordinal in range(75):
         records = [create_record(rng, rng.randrange(10)) for _ in range(2)]
         encoded = list(map(encode_object, records))

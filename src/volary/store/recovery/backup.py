@@ -31,7 +31,7 @@ from volary.store.recovery.sources import (
     get_blob_directory,
     list_blob_files,
 )
-from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME
+from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME, is_segment_intact
 
 DESCRIPTION_NAME = "backup"
 _FRESHNESS_TIMEOUT = 5 * MAX_COPY_AGE_SECONDS
@@ -109,7 +109,7 @@ def open_backup(directory: Path) -> History:
 def write_backup(data_directory: Path, path: Path, previous: Path | None = None) -> BackupSummary:
     """Raise InputError, and write nothing, if the data directory holds no version that can be rebuilt.
 
-    The segments that the backup `previous` has become hard links to its files.
+    The intact segments that the backup `previous` has become hard links to its files.
     """
     read_description(data_directory)
     if previous is not None and not (previous / DESCRIPTION_NAME).is_file():
@@ -206,9 +206,18 @@ def _copy_segments(directories: Sequence[Path], target: Path, reader: FileReader
                 write_file_atomically(path, reader.read_file(paths[0]) or b"")
 
 
+def replace_damaged_segments(source: Path, target: Path) -> None:
+    """`copy_files` keeps the segments that `target` already has, which an `archive_directory` may."""
+    sources = SegmentSources([source], set())
+    for segment in sources.paths:
+        path = target / ARCHIVE_DIRECTORY_NAME / segment.file_name
+        if path.exists() and not is_segment_intact(path, segment):
+            sources.copy_segment(segment, target, verifies_records=False)
+
+
 def _link_segments(data_directory: Path, previous: Path, target: Path) -> None:
     create_directory(archive := target / ARCHIVE_DIRECTORY_NAME)
-    for path in list_files(data_directory / ARCHIVE_DIRECTORY_NAME, "*.segment"):
-        with contextlib.suppress(FileNotFoundError):
-            (archive / path.name).hardlink_to(previous / ARCHIVE_DIRECTORY_NAME / path.name)
+    for segment in SegmentSources([data_directory], set()).paths:
+        if is_segment_intact(path := previous / ARCHIVE_DIRECTORY_NAME / segment.file_name, segment):
+            (archive / path.name).hardlink_to(path)
     sync_directory(archive)

@@ -32,11 +32,13 @@ from volary.store.recovery.backup import (
     create_backup_directory,
     create_layout,
     open_backup,
+    replace_damaged_segments,
 )
 from volary.store.recovery.epochs import check_installation
 from volary.store.recovery.history import History
 from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, create_view, read_ledger_copy
 from volary.store.segments.directory import link_archive_directory
+from volary.store.segments.files import is_segment_intact
 from volary.store.supervisor import initialize_member
 
 NONCE_NAME = "restore"
@@ -102,11 +104,15 @@ def install_epoch(config: StoreConfig, path: Path) -> Roster:
     if read_fingerprint(signer.certificate) not in roster.members[member_id].fingerprints:
         raise InputError(f"the certificate of {member_id} has changed since `volary store restore prepare`")
     _check_paths(config, path)
+    for segment, [segment_path] in history.sources.segments.paths.items():
+        if not is_segment_intact(segment_path, segment):
+            raise InputError(f"{segment_path} is damaged; copy the output of `volary store restore sign` again")
     _retire_files(directory, nonce[:16])
     for partial_path in _list_data_files(directory):
         _delete_file(partial_path)
     create_layout(directory)
     link_archive_directory(directory, config.archive_directory)
+    replace_damaged_segments(path, directory)
     copy_files([path], directory)
     save_roster(directory / ROSTER_NAME, roster_data)
     write_file_atomically(directory / INITIAL_LEDGER_NAME, (directory / LEDGER_COPY_NAME).read_bytes())

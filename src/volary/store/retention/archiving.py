@@ -1,8 +1,8 @@
 """Moves old versions from the hot set into segments.
 
 Invariant: a replica deletes a hot manifest or record only after a quorum has signed a checkpoint that covers it, and
-its own segment with it is durable. So archiving never lowers the number of copies, and a replica with an empty disk can
-start from the checkpoint. Each step is repeated after a crash, and derives its work from the files.
+it has read its own durable segment with it back. So archiving never lowers the number of copies, and a replica with an
+empty disk can start from the checkpoint. Each step is repeated after a crash, and derives its work from the files.
 """
 
 import asyncio
@@ -155,17 +155,18 @@ class Archiver:
         manifests = [*self._chain.get_manifests(0, 0), *self._chain.get_manifests(first_version, head_version)]
         kept_names = {name for data in manifests for name in (compute_hash(data), _get_record_hash(data))}
         names = list(await self._blobs.list_file_names(BlobKind.CHAIN) - kept_names)
+        verified: set[Segment] = set()
         for start in range(0, len(names), _NAMES_PER_BATCH):
-            archived_names = await self._select_archived(catalog, names[start : start + _NAMES_PER_BATCH])
+            archived_names = await self._select_archived(catalog, names[start : start + _NAMES_PER_BATCH], verified)
             await asyncio.to_thread(directory.delete_archived_files, archived_names)
         for file in await asyncio.to_thread(directory.packs.list_files):
             packed_names = await asyncio.to_thread(directory.packs.list_blob_names, file)
-            if archived_names := await self._select_archived(catalog, set(packed_names) - kept_names):
+            if archived_names := await self._select_archived(catalog, set(packed_names) - kept_names, verified):
                 await asyncio.to_thread(directory.packs.delete_blobs, file, archived_names)
 
-    async def _select_archived(self, catalog: Catalog, names: Iterable[str]) -> set[str]:
+    async def _select_archived(self, catalog: Catalog, names: Iterable[str], verified: set[Segment]) -> set[str]:
         """Return the blobs that this replica's own segments hold. A sealed rollback's step needs its record."""
-        archived_names = await self._segments.select_local_blobs(catalog, names)
+        archived_names = await self._segments.select_local_blobs(catalog, names, verified)
         rollback = self._ledger.view.seal.rollback
         return archived_names - {rollback.record_hash} if rollback else archived_names
 

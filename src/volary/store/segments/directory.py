@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, list_files, sync_directory
 from volary.protocol.errors import InputError, IntegrityError, UnavailableError
@@ -35,6 +36,7 @@ READ_TIMEOUT_SECONDS = 1.5
 """Below the stall timeouts of clients and peers."""
 SCRUB_BYTES_PER_SECOND = 20e6
 _READ_THREAD_COUNT = 2
+_OWNER_SUFFIX = ".owner"
 
 logger = logging.getLogger(__name__)
 
@@ -42,8 +44,14 @@ logger = logging.getLogger(__name__)
 def link_archive_directory(data_directory: Path, archive_directory: Path | None) -> None:
     """Make `archive` in `data_directory` a symbolic link, through which backups and restores find the segments too."""
     link = data_directory / ARCHIVE_DIRECTORY_NAME
-    if archive_directory is None or (target := Path(os.path.abspath(archive_directory))) == link.absolute():
+    if archive_directory is None:
         return
+    target, real_link = Path(os.path.abspath(archive_directory)), data_directory.resolve() / link.name
+    for path in (target, *target.parents):
+        if path.name == link.name and path.parent.resolve() == real_link.parent:
+            if path == target:
+                return
+            raise InputError(f"archive_directory {target} is inside {link}, which would become a link to it")
     if link.is_symlink():
         if link.readlink() == target:
             return
@@ -57,8 +65,10 @@ def link_archive_directory(data_directory: Path, archive_directory: Path | None)
 
 
 class ArchiveDirectory:
-    def __init__(self, path: Path, min_free_bytes: int) -> None:
+    def __init__(self, path: Path, min_free_bytes: int, owner: str) -> None:
+        """`owner` names the replica and its model."""
         self._path = path
+        self._owner_name = quote(owner, safe="") + _OWNER_SUFFIX
         self._min_free_bytes = min_free_bytes
         self._readers = ThreadPoolExecutor(_READ_THREAD_COUNT)
         self._writer = ThreadPoolExecutor(1)
@@ -120,13 +130,32 @@ class ArchiveDirectory:
             self.damaged_names.add(name)
             self.change_count += 1
 
+    def _claim_directory(self) -> list[str]:
+        """It blocks. Return the names of the files, or raise UnavailableError if another replica owns them.
+
+        Replicas that shared a directory would count one file as a majority's copies, and delete each other's runs.
+        """
+        names = os.listdir(self._path) if self._path.exists() else []
+        if self._path.is_symlink() and self._path.exists():
+            for name in names:
+                if name.endswith(_OWNER_SUFFIX) and name != self._owner_name:
+                    raise UnavailableError(
+                        f"archive_directory {self._path.readlink()} belongs to another replica or model; "
+                        f"if that no longer uses it, delete {name} there"
+                    )
+            if self._owner_name not in names:
+                with contextlib.suppress(OSError):  # A full or read-only volume can still be listed.
+                    (self._path / self._owner_name).touch()
+        return names
+
     async def list_files(self) -> None:
-        """Read the directory again. It runs between writes, so every temporary file is left from a crash."""
+        """Read the directory again. It runs between writes, so its own temporary files are left from a crash."""
 
         def scan_directory() -> tuple[set[Segment], set[Run]]:
-            names = os.listdir(self._path) if self._path.exists() else []
+            names = self._claim_directory()
             for name in names:
-                if name.endswith(TEMPORARY_SUFFIX):
+                final_name = name.rsplit(".", 2)[0]
+                if name.endswith(TEMPORARY_SUFFIX) and (parse_segment_name(final_name) or parse_run_name(final_name)):
                     (self._path / name).unlink(missing_ok=True)
             if names:  # A crash may have preceded the fsync that makes a name durable.
                 sync_directory(self._path)
@@ -183,6 +212,7 @@ class ArchiveDirectory:
     def _prepare_write(self, size: int) -> None:
         """The directory may share its volume with the hot files, whose reserve must stay free."""
         create_directory(self._path.resolve())
+        self._claim_directory()
         if (free_bytes := shutil.disk_usage(self._path).free) - size < self._min_free_bytes:
             raise UnavailableError(f"{self._path} has {free_bytes} bytes free, too few for {size} more")
 

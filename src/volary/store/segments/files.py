@@ -10,7 +10,7 @@ from typing import BinaryIO
 
 from blake3 import blake3
 
-from volary.files import open_file_atomically
+from volary.files import is_data_lost, open_file_atomically
 from volary.protocol.errors import IntegrityError
 from volary.store.segments.catalog import Segment
 from volary.store.segments.encoding import MANIFEST_PART, decode_manifests
@@ -65,3 +65,13 @@ def iterate_parts(path: Path, segment: Segment) -> Iterator[bytes]:
     yield (part := read_part(path, MANIFEST_PART))
     for block_index in range(decode_manifests(part, segment).block_count):
         yield read_part(path, 1 + block_index)
+
+
+def is_segment_intact(path: Path, segment: Segment) -> bool:
+    """Read the whole file, as `iterate_parts` does."""
+    try:
+        return all(iterate_parts(path, segment))
+    except (IntegrityError, OSError) as error:
+        if isinstance(error, OSError) and not is_data_lost(error):
+            raise
+        return False

@@ -5,15 +5,29 @@ import functools
 import math
 import random
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.version_ranges import VersionRanges, count_versions, merge_ranges, subtract_ranges
 from volary.store.segments import catalog as catalogs
 from volary.store.segments.catalog import Catalog, Segment
-from volary.store.segments.encoding import MANIFEST_PART, decode_block, decode_manifests
+from volary.store.segments.encoding import (
+    MANIFEST_PART,
+    SegmentManifests,
+    decode_block,
+    decode_manifests,
+    describe_manifests,
+    encode_block,
+    encode_manifests,
+)
 from volary.store.segments.runs import Run
 from volary.store.segments.store import SegmentStore
 from volary.store.segments.writer import SegmentWriter
+
+T = TypeVar("T")
 
 LISTING_INTERVAL_SECONDS = 30.0
 DAMAGE_PAUSE_SECONDS = 10.0
@@ -27,7 +41,9 @@ _RETRY_SECONDS = 0.2
 
 
 class SegmentRepair:
-    def __init__(self, segments: SegmentStore) -> None:
+    def __init__(self, segments: SegmentStore, read_hot_blob: Callable[[str], bytes | None]) -> None:
+        """`read_hot_blob` blocks. The hot copies of a segment remain until its file has been read back."""
+        self._read_hot_blob = read_hot_blob
         self._segments = segments
         self._directory = segments.directory
         self._listing_time = self._scrub_time = -math.inf
@@ -94,15 +110,42 @@ class SegmentRepair:
             raise errors[0]
 
     async def _rewrite_segment(self, catalog: Catalog, ordinal: int, needs_run: bool) -> None:
-        """Each part comes from the local file if it is intact there, and otherwise from any peer."""
         segment = catalog.segments[ordinal]
         decode_part = functools.partial(decode_manifests, segment=segment)
-        part, manifests = await self._segments.read_part(segment, MANIFEST_PART, decode_part)
+        encode_part = functools.partial(self._encode_hot_manifests, segment)
+        part, manifests = await self._read_part(segment, MANIFEST_PART, decode_part, encode_part)
         writer = SegmentWriter(self._directory, ordinal, manifests, part)
         for index in range(manifests.block_count):
             decode_records = functools.partial(decode_block, manifests=manifests, block_index=index)
-            await writer.add_block(*await self._segments.read_part(segment, 1 + index, decode_records))
+            encode_records = functools.partial(self._encode_hot_block, manifests, index)
+            await writer.add_block(*await self._read_part(segment, 1 + index, decode_records, encode_records))
         await writer.write_files(not self._directory.has_segment(segment), needs_run)
+
+    async def _read_part(
+        self, segment: Segment, index: int, decode_part: Callable[[bytes], T], encode_part: Callable[[], bytes | None]
+    ) -> tuple[bytes, T]:
+        """Use the local file if the part is intact there, otherwise any peer, and otherwise the hot copies."""
+        try:
+            return await self._segments.read_part(segment, index, decode_part)
+        except UnavailableError:
+            if (part := await asyncio.to_thread(encode_part)) is None:
+                raise
+            return part, await asyncio.to_thread(decode_part, part)
+
+    def _encode_hot_manifests(self, segment: Segment) -> bytes | None:
+        name: str | None = segment.hash
+        encoded = []
+        while name and name != segment.parent:
+            if (data := self._read_hot_blob(name)) is None:
+                return None
+            encoded.append(data)
+            name = decode_object(data, Manifest).parent
+        return encode_manifests(describe_manifests(encoded[::-1]))
+
+    def _encode_hot_block(self, manifests: SegmentManifests, index: int) -> bytes | None:
+        names = [manifests.record_hashes[position] for position in manifests.list_positions(index)]
+        records = list(filter(None, map(self._read_hot_blob, names)))
+        return encode_block(records) if len(records) == len(names) else None
 
     async def scrub_archive(self) -> None:
         """Read every file at a bounded rate. The order is random, so frequent restarts neglect none."""

@@ -29,7 +29,6 @@ from volary.store.segments.encoding import (
     decode_record,
     decompress_items,
 )
-from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME
 
 T = TypeVar("T")
 _Inspector: TypeAlias = Callable[[SegmentManifests, int], Awaitable[T | None]]
@@ -44,13 +43,18 @@ _LISTING_TIMEOUT_SECONDS = 10.0
 
 class SegmentStore:
     def __init__(
-        self, data_directory: Path, min_free_bytes: int, membership: Membership, peers: Peers, verifier: Verifier
+        self,
+        data_directory: Path,
+        directory: ArchiveDirectory,
+        membership: Membership,
+        peers: Peers,
+        verifier: Verifier,
     ) -> None:
         self._catalog_path = data_directory / CHECKPOINT_FILE_NAME
         self._membership = membership
         self._peers = peers
         self._verifier = verifier
-        self.directory = ArchiveDirectory(data_directory / ARCHIVE_DIRECTORY_NAME, min_free_bytes)
+        self.directory = directory
         self.catalog = load_catalog(self._catalog_path)
         self._decoding_slots = asyncio.Semaphore(2)
         self._catalog_lock = asyncio.Lock()
@@ -94,7 +98,7 @@ class SegmentStore:
         A restore installs segments without a checkpoint, and the checkpoint's file may be damaged.
         """
         if not self.directory.is_listed and not self.catalog.segments:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, UnavailableError):
                 await asyncio.wait_for(self.directory.list_files(), _LISTING_TIMEOUT_SECONDS)
         last_hashes = {segment.hash for segment in self.directory.segments if segment.last > self.catalog.last_version}
         for name in filter(last_hashes.__contains__, manifest_hashes):
@@ -207,8 +211,11 @@ class SegmentStore:
                     return result
         return None
 
-    async def select_local_blobs(self, catalog: Catalog, names: Iterable[str]) -> set[str]:
-        """Return those of the manifests and records `names` that an intact local segment of `catalog` holds."""
+    async def select_local_blobs(self, catalog: Catalog, names: Iterable[str], verified: set[Segment]) -> set[str]:
+        """Return those of the manifests and records `names` that an intact local segment of `catalog` holds.
+
+        A segment that is not in `verified` is read from the disk, and added.
+        """
         directory, names = self.directory, set(names)
         runs, _ = directory.select_runs(catalog.segments)
         ordinals = await directory.run_in_background(
@@ -216,6 +223,9 @@ class SegmentStore:
         )
         archived_names: set[str] = set()
         for segment in filter(directory.has_segment, map(catalog.segments.__getitem__, sorted(ordinals))):
+            if segment not in verified and not await directory.verify_segment(segment):
+                continue
+            verified.add(segment)
             manifests = await self.read_manifests(segment)
             archived_names |= names.intersection([*map(compute_hash, manifests.encoded), *manifests.record_hashes])
         return archived_names

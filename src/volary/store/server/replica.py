@@ -56,7 +56,8 @@ from volary.store.retention.scrubbing import Scrubber
 from volary.store.retention.slices import SliceMaintenance
 from volary.store.retention.snapshots import Snapshots
 from volary.store.retention.thinning import delete_redundant_snapshots
-from volary.store.segments.directory import link_archive_directory
+from volary.store.segments.directory import ArchiveDirectory, link_archive_directory
+from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME
 from volary.store.segments.repair import SegmentRepair
 from volary.store.segments.store import SegmentStore
 from volary.store.server.ballast import Ballast
@@ -88,7 +89,8 @@ class Replica:
 
     def _create_storage(self, layout: Layout) -> None:
         config, root = self.config, self.config.data_directory
-        self.membership = Membership(root / ROSTER_NAME, read_initial_roster(config.genesis_directory), self.verifier)
+        initial_roster = read_initial_roster(config.genesis_directory)
+        self.membership = Membership(root / ROSTER_NAME, initial_roster, self.verifier)
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
         link_archive_directory(root, config.archive_directory)
@@ -125,8 +127,10 @@ class Replica:
         self.ledger = Ledger(self._metadata, self._load_roster, self.evaluation_verifier)
         self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
-        self.segments = SegmentStore(root, config.min_free_disk_bytes, self.membership, self.peers, self.verifier)
-        self.segment_repair = SegmentRepair(self.segments)
+        owner = f"{self.member_id}.{compute_hash(encode_object(initial_roster))[:16]}"
+        archive = ArchiveDirectory(root / ARCHIVE_DIRECTORY_NAME, config.min_free_disk_bytes, owner)
+        self.segments = SegmentStore(root, archive, self.membership, self.peers, self.verifier)
+        self.segment_repair = SegmentRepair(self.segments, lambda name: directory.read_blob(BlobKind.CHAIN, name))
         self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers, self.segments)
 
     def _create_services(self, layout: Layout) -> None:
