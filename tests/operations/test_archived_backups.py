@@ -1,5 +1,6 @@
 """Backups, their audit and restores of a store whose old versions are in segments."""
 
+import asyncio
 import shutil
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.archiving import read_history, shorten_segments, wait_until_archived
+from tests.support.cluster import wait_until
 from tests.support.restore import create_backup, lose_disks, prepare_replicas, restore_store, sign_epoch
 from tests.support.retention import ModelCluster, create_retention
 from volary.client.download import download_version
@@ -80,6 +82,11 @@ async def test_restore_keeps_the_archive_and_archives_across_the_gap(tmp_path, r
 async def test_restore_to_an_archived_version_gives_up_the_later_segments(tmp_path):
     async with ModelCluster(tmp_path, RETENTION) as cluster:
         history = await age_store(cluster)
+
+        async def has_expired():
+            return 10 not in open_backup(await create_backup(cluster)).complete_versions
+
+        await wait_until(has_expired)
         report = await restore_store(cluster, max_version=10)
         assert (report.restored_version, report.last_version) == (9, 10)
         await cluster.commit_versions(9)
@@ -151,7 +158,7 @@ async def test_restore_replaces_a_damaged_segment_in_archive_directory_and_refus
         config = cluster.configs[0] = replace(cluster.configs[0], archive_directory=target)
         flip_byte(next(target.glob("12-15.*")), -1)
         await lose_disks(cluster)
-        epoch_directory, _ = sign_epoch(cluster, [*prepare_replicas(cluster, [0]), backup])
+        epoch_directory, _ = await asyncio.to_thread(sign_epoch, cluster, [*prepare_replicas(cluster, [0]), backup])
         flip_byte(path := next(epoch_directory.glob("archive/12-15.*")), -1)
         with pytest.raises(InputError, match="is damaged"):
             install_epoch(config, epoch_directory)

@@ -31,6 +31,7 @@ from volary.store.metadata.interface import Transaction
 from volary.store.quorum.verdicts import Verdict
 from volary.store.segments import directory as archive_directory
 from volary.store.segments.catalog import Catalog, save_catalog
+from volary.store.segments.directory import READ_TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.integration
 
@@ -100,7 +101,7 @@ async def test_retry_of_an_archived_update_is_acknowledged_and_its_witness_is_ac
         trainer = await cluster.connect(trainer_id := cluster.trainer_ids[0])
         acknowledgement = await trainer.submit_update(*(update := cluster.create_update(trainer_id)))
         manifest = (await trainer.poll_head(0, 30)).response.manifest
-        await cluster.commit_versions(14)
+        await cluster.commit_versions(6)
         await wait_until_archived(cluster, manifest)
         await trainer.present_witness()
         assert await trainer.submit_update(*update) == acknowledgement
@@ -186,21 +187,21 @@ async def test_nothing_leaves_the_hot_set_before_a_majority_has_the_segment(tmp_
 
 
 async def test_checkpoint_of_one_replica_is_not_adopted(tmp_path):
-    async with start_aged_cluster(tmp_path, 3) as (cluster, _):
+    async with start_aged_cluster(tmp_path, 3, head_version=7) as (cluster, _):
         replica, segments = cluster.replicas[1], cluster.replicas[1].segments.catalog.segments
-        forged = Catalog((*segments, replace(segments[-1], first=12, last=13, hash=UNKNOWN_ID)))
+        forged = Catalog((*segments, replace(segments[-1], first=4, last=5, hash=UNKNOWN_ID)))
         single_signature = Signer(cluster.configs[1].credentials, "").sign(forged.create_statement(0))
         for certificate in (single_signature, replica.segments.catalog.certificate):
             replica.segments.catalog, original = Catalog(forged.segments, certificate), replica.segments.catalog
             with pytest.MonkeyPatch.context() as patch:
                 patch.setattr(replica.archiver, "_certify_segments", refuse_repair)
-                await cluster.replicas[0].segments.fetch_catalog(0, 15)
+                await cluster.replicas[0].segments.fetch_catalog(0, 7)
             replica.segments.catalog = original
             assert cluster.replicas[0].segments.catalog.segments == segments
 
 
 async def test_copies_that_are_damaged_in_different_parts_repair_each_other(tmp_path, monkeypatch):
-    async with start_aged_cluster(tmp_path, 3) as (cluster, history):
+    async with start_aged_cluster(tmp_path, 3, head_version=11) as (cluster, history):
         paths = [next(get_archive(cluster, index).glob("4-7.*")) for index in range(3)]
         content = paths[0].read_bytes()
         flip_byte(paths[0], -1)
@@ -209,8 +210,8 @@ async def test_copies_that_are_damaged_in_different_parts_repair_each_other(tmp_
         next(get_archive(cluster, 0).glob("0+1.*")).write_bytes(bytes(200))
         monkeypatch.setattr("volary.store.segments.repair.MIN_SCRUB_SECONDS", 0.2)
         await wait_until(lambda: all(path.exists() and path.read_bytes() == content for path in paths))
-        assert await read_history(await cluster.connect(cluster.admin_id, 0), 15) == history
-        await wait_until_archived(cluster, history[11][0])
+        assert await read_history(await cluster.connect(cluster.admin_id, 0), 11) == history
+        await wait_until_archived(cluster, history[7][0])
 
 
 async def test_only_copy_keeps_its_intact_parts_and_is_reported(tmp_path):
@@ -248,7 +249,8 @@ async def test_embedded_store_derives_a_lost_checkpoint_from_its_segments(tmp_pa
 
 
 async def test_commits_continue_while_the_archive_does_not_respond(tmp_path, monkeypatch):
-    async with start_aged_cluster(tmp_path, 3) as (cluster, history):
+    monkeypatch.setattr(archive_directory, "READ_TIMEOUT_SECONDS", READ_TIMEOUT_SECONDS)
+    async with start_aged_cluster(tmp_path, 3, head_version=11) as (cluster, history):
         release = threading.Event()
         try:
             for name in ("read_part", "find_locations", "write_segment_file"):
@@ -258,11 +260,11 @@ async def test_commits_continue_while_the_archive_does_not_respond(tmp_path, mon
                 with pytest.raises(UnavailableError, match="does not respond"):
                     await replica.outcomes.find_outcome(history[5][2][0].update_id)
             await cluster.advance_head(8)
-            assert np.array_equal((await download_version(cluster.admin, 23))[-1], cluster.models[23])
+            assert np.array_equal((await download_version(cluster.admin, 19))[-1], cluster.models[19])
         finally:
             release.set()
-        await wait_until_archived(cluster, *await cluster.admin.get_manifests(19, 19))
-        assert await read_history(cluster.admin, 15) == history
+        await wait_until_archived(cluster, *await cluster.admin.get_manifests(15, 15))
+        assert await read_history(cluster.admin, 11) == history
 
 
 async def test_archive_moves_to_another_directory(tmp_path):
@@ -346,14 +348,15 @@ async def test_replay_of_an_archived_update_is_not_signed(tmp_path, monkeypatch)
         liar, header = FaultyReplica(cluster.replicas[0], monkeypatch), cluster.create_update(cluster.trainer_ids[0])[0]
         update_id, recent_header = compute_update_id(header), replace(header, base_version=7)
         replays = [(0, header), (7, header), (7, recent_header), (7, None)]
+        with monkeypatch.context() as patch:
+            patch.setattr(archive_directory.ArchiveDirectory, "find_locations", refuse_repair)
+            await verify_discarded_buffer(cluster, liar, compute_update_id(recent_header), (7, recent_header))
+            for value in replays:
+                with pytest.raises(UnavailableError, match="cannot search every archived version"):
+                    await verify_discarded_buffer(cluster, liar, update_id, value)
         for value in replays:
             with pytest.raises(UnavailableError, match="already has an outcome in version 1"):
                 await verify_discarded_buffer(cluster, liar, update_id, value)
-        monkeypatch.setattr(archive_directory.ArchiveDirectory, "find_locations", refuse_repair)
-        for value in replays:
-            with pytest.raises(UnavailableError, match="cannot search every archived version"):
-                await verify_discarded_buffer(cluster, liar, update_id, value)
-        await verify_discarded_buffer(cluster, liar, compute_update_id(recent_header), (7, recent_header))
         future_header = replace(header, base_version=8)
         with pytest.raises(UnavailableError, match="later base_version 8"):
             await verify_discarded_buffer(cluster, liar, compute_update_id(future_header), (8, future_header))

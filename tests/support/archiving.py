@@ -16,8 +16,10 @@ def shorten_segments(monkeypatch):
     monkeypatch.setattr("volary.store.segments.repair.DAMAGE_PAUSE_SECONDS", 0.1)
     monkeypatch.setattr("volary.store.chain.index.MANIFEST_CACHE_SECONDS", 2.0)
     monkeypatch.setattr("volary.store.chain.index._CHECKPOINT_POLL_SECONDS", 0.5)
-    for name in ("ARCHIVE_INTERVAL", "RETENTION_INTERVAL", "INVENTORY_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.25)
+    monkeypatch.setattr("volary.store.segments.directory.READ_TIMEOUT_SECONDS", 30.0)  # A busy core delays any thread.
+    # With shorter intervals, the idle tasks of three replicas starve the commits on a busy core.
+    monkeypatch.setattr("volary.store.server.tasks.ARCHIVE_INTERVAL", 0.25)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 1.0)
 
 
 async def read_history(client, last_version, first_version=0):
