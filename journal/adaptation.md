@@ -76,7 +76,8 @@ no foreign pattern. Comparing only the fitted parts of the two blends would remo
 ## PyTorch modules
 The components and the blend are the reference model's. The trees read the module's own inputs, so a user writes no second feature pipeline. A second
 network as the local model was 1.4 to 2 points behind the trees in the first table. Privacy is marked on submodules, not on tensors, because
-`Module.to` replaces buffers and `deepcopy` drops a parameter's attributes.
+`Module.to` replaces buffers and `deepcopy` drops a parameter's attributes. Adam steps on float32 copies of 16-bit parameters: in bfloat16 itself, a small
+network's fine-tuned AUPRC was 0.50 instead of 0.68.
 
 ## Format
 Trees are stored as complete binary trees in arrays. Scoring then needs no LightGBM, parses no model text, and ONNX needs only

@@ -57,3 +57,14 @@ A forward hook on each `nn.Embedding` detaches the entries of unsupported rows, 
 Five marks are needed. The hook uses only tensor operations, so it compiles without a graph break and does not wait for a GPU; it was run only on a CPU. It adds 0.7 ms to a step of 256 records with 8 categories on a loaded core.
 
 On `mlp` with seed 1, the attack finds 26% without the hook and 18% with it, against 17 to 18% from the other banks. AUPRC is 69.3 and 69.4, and slow recall 34 and 32.
+
+A loop without `augment_batch` used to get only a warning. The labels are available all the same: a loss's gradient by a record's score is negative exactly for a fraud. Hooks on the modules around an
+embedding record that sign, and the mask moves to the backward pass. Global hooks would have kept `torch.jit.script` working, but they slow every module of the process. Compiled modules still need `augment_batch`.
+
+| Seed, with [anchoring](anchoring.md) in the reference model | Attack | Other banks only | AUPRC |
+|---|---|---|---|
+| Reference, `clusters` 71 | 18.5% | 17.1% | 77.8 |
+| Reference, `payments` 72 | 15.0% | 14.0% | 72.6 |
+| `mlp` 73, no guard | 24.4% | 16.8% | 71.6 |
+| `mlp` 73, labels from `augment_batch` | 18.1% | 17.1% | 72.9 |
+| `mlp` 73, labels from the gradients | 18.2% | 16.9% | 73.0 |

@@ -18,7 +18,7 @@ lives in a process: a restart begins again at zero, and five banks spent all of 
 
 A record's lifetime follows from its date and the policy. A step pays with an interval that lies within it, and a process claims nothing from before its own start. So the shares sum to at most 1 with no state at all.
 The ledger adds what time cannot: it survives a clock that moves back, and it pins the policy. A sequence number that the ledger lacks proves a restored or copied directory. The trainer then drops its unsent steps,
-and claims nothing before the head's time. Two live copies can still spend one interval twice, if neither has polled the other's update. Only a lease from the store would close that, and the store is the adversary here.
+and claims nothing before the head's time. [Time alone is not enough](#budgets-that-were-spent-twice) against two spenders at once.
 
 Pacing by time also keeps promise 5: a trainer can answer a request for work at any moment, with whatever interval has passed.
 
@@ -108,6 +108,38 @@ runs of norm 5 and 2 there had different lifetimes.
 
 This is the easy regime. Over 30 days one honest update is mostly noise, by an estimated factor of 15 or more, and an attacker's of the same norm is all signal. Promise 4 was not measured there, and should not be
 assumed. There is also no trigger defence and no alarm from holdouts.
+
+## Budgets that were spent twice
+
+An independent review found the Rényi accounting correct, and these ways around it.
+
+| Way | Cause | Now |
+|---|---|---|
+| A successor, run beside its predecessor as documented | It inherited the policy, and both spent the same time | The predecessor's policy must be closed first. Splitting the budget would double the noise's variance for good |
+| Two live copies | The loser of a race took the refusal's sequence number as its own, and competed for every later update | A lock on the key file, and a standby of 120 s after a foreign update or a conflict |
+| Another time column | Each record got a second lifetime | The ledger pins the settings |
+| Opacus: two backward passes, or several rows per record | Opacus clips rows. Only its `PrivacyEngine` forbids accumulation | The gradients are counted against the batch |
+| Opacus: a NaN in a batch that is split into several passes | It was removed from a concatenated copy | Each part is cleaned |
+| Opacus: a second optimizer, private tensors, 16-bit sums | No noise covers the first two, and rounding exceeds the sensitivity | Refused |
+
+Exiting on a foreign update was rejected: the sequence number is one replica's word, so a liar could end every trainer. With the standby, a real copy that had its own key file
+overlapped the original by 0.03 s in a minute, of a lifetime of 30 days. A replica that hides the other copy's updates still defeats it. The loss's reduction cannot be checked: a mean makes each
+record's gradient depend on the batch's size.
+
+## The default lifetime
+
+Four real `volary train` processes adopted the default policy while they ran. The longest commit gap was 2.9 s at the switch, and 1.1 s afterwards, through a kill, a restored directory and a missing file.
+The rest is simulated: `payments` 977, 24 trainers with the mean noise of 1,200. Without privacy the AUPRC is 73.1 after 15 minutes.
+
+| Lifetime | Run | AUPRC |
+|---|---|---|
+| 30 minutes | 30 minutes | 71.0 |
+| 2 hours | 2 hours | 72.8 |
+| 30 days | 30 minutes, 2 hours | 38.6, 43.7 |
+| 30 days, with the noise of 24 trainers | 1 hour | 28.8 |
+| 30 days, f/K = 25%: honest, `label_flip`, `sign_flip` | 15 minutes | 27.8, 27.5, 25.4 |
+
+The curves still rose. The filter rejected up to 10% of the honest updates in the last row, also without an attack. Runs of 15 minutes do not show what attackers accumulate in 30 days.
 
 ## Decision
 
