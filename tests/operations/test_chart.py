@@ -47,6 +47,11 @@ def test_generated_configuration_loads(tmp_path, name, config_type, addition):
     assert load_config(path, config_type).credentials.private_key.parent == tmp_path
 
 
+def test_saved_roster_is_mounted_with_the_credentials():
+    files = re.findall(r"range list (.*) }}", TEMPLATES)
+    assert len(files) == 2 and files[0] == files[1] and '(print .name ".roster")' in files[0]
+
+
 def test_build_context_holds_exactly_what_the_containerfile_copies():
     lines = re.findall(r"^COPY (?!--from)(.*) \S+$", (ROOT / "Containerfile").read_text(), re.MULTILINE)
     paths = sorted(" ".join(lines).split())

@@ -11,8 +11,10 @@ replica:
   enabled: false
   # Runs no replica, so that `kubectl exec` can run `volary store init` or `restore` on its volumes.
   maintenance: false
-  # A Secret with the keys authority.crt, store.crt and store.key.
+  # A Secret with the keys authority.crt, store.crt, store.key and store.roster.
   secretName: ""
+  # For a successor model, the name of its roster file, which replaces store.roster.
+  rosterFile: ""
   # Further keys of store.toml, as TOML text.
   config: ""
   storageClassName: ""
@@ -42,8 +44,10 @@ replicaUrls: []
 trainers: {}
 
 trainerDefaults:
-  # A Secret with the keys authority.crt, NAME.crt and NAME.key.
+  # A Secret with the keys authority.crt, NAME.crt, NAME.key and NAME.roster.
   secretName: ""
+  # For a successor model, the name of its roster file, which replaces NAME.roster.
+  rosterFile: ""
   # A PersistentVolumeClaim with the records. It is mounted read-only at /data, and must be readable by userId.
   dataClaimName: ""
   # Further keys of the trainer's file, as TOML text. It must set data.path.

@@ -61,7 +61,7 @@ securityContext:
 {{- define "volary.mounts" -}}
 - {name: tmp, mountPath: /tmp}
 - {name: config, mountPath: /etc/volary/{{ .name }}.toml, subPath: config.toml, readOnly: true}
-{{- range list "authority.crt" (print .name ".crt") (print .name ".key") }}
+{{- range list "authority.crt" (print .name ".crt") (print .name ".key") (.node.rosterFile | default (print .name ".roster")) }}
 - {name: credentials, mountPath: /etc/volary/{{ . }}, subPath: {{ . }}, readOnly: true}
 {{- end }}
 {{- end -}}
@@ -77,7 +77,7 @@ securityContext:
     defaultMode: 288  # 0440
     # A missing key then fails the mount with its name.
     items:
-      {{- range list "authority.crt" (print .name ".crt") (print .name ".key") }}
+      {{- range list "authority.crt" (print .name ".crt") (print .name ".key") (.node.rosterFile | default (print .name ".roster")) }}
       - {key: {{ . }}, path: {{ . }}}
       {{- end }}
 {{- end -}}
