@@ -1,5 +1,6 @@
 """No command takes a changed file for the version that its metadata names."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -9,12 +10,15 @@ import safetensors.numpy
 from blake3 import blake3
 from msgspec.structs import replace
 
+from tests.support.trainers import change_roster
 from volary import InputError, Scorer, VolaryError
+from volary.client.saved_roster import TrustedRoster, write_trusted_roster
 from volary.codec.snapshot import describe_snapshot
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.model_origin import describe_origin, read_model_file
 from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.quorum import Quorum
 from volary.protocol.statements import ModelStatement
 
 MODEL = FraudModel(design_model(FeatureSchema(numeric_columns=("amount",)), 2000))
@@ -96,3 +100,37 @@ def test_verify_accepts_only_what_the_replicas_certified(cluster, exported, run_
     run_volary("consortium create other --model model.safetensors")
     with pytest.raises(VolaryError, match="did not issue"):
         run_volary("verify model.safetensors --authority other/authority.crt")
+
+
+@pytest.mark.parametrize(
+    ("number_offset", "is_admin_listed", "is_quorum_equal", "is_accepted"),
+    [(1, True, True, True), (1, True, False, False), (-1, True, False, True), (-1, False, False, False)],
+)
+def test_verify_needs_the_quorum_of_the_saved_roster_or_of_a_later_one(
+    cluster, run_volary, number_offset, is_admin_listed, is_quorum_equal, is_accepted
+):
+    """Without an equal quorum, the file's only signer is one of three replicas, like the founder of a grown store."""
+    cluster.call(change_roster(cluster, lambda roster: roster))
+    run_volary("export observer.toml model.safetensors")
+    credentials, saved = (
+        cluster.consortium.credentials[cluster.admin_id],
+        TrustedRoster.from_roster(cluster.consortium.roster),
+    )
+    grown = Quorum({**saved.quorum.fingerprints, "a/store": ("a",), "b/store": ("b",)}, 2)
+    saved = TrustedRoster(
+        1 + number_offset,
+        saved.quorum if is_quorum_equal else grown,
+        saved.admin_fingerprints if is_admin_listed else frozenset(),
+    )
+    Path("own").mkdir()
+    for name in ("authority.crt", "member.crt"):
+        shutil.copy(credentials.authority_certificate, Path("own", name))
+    command = "verify model.safetensors --authority own/authority.crt"
+    assert "No saved roster" in run_volary(command)
+    write_trusted_roster(Path("own/member.roster"), saved)
+    if is_accepted:
+        assert "No saved roster" not in run_volary(command)
+    else:
+        with pytest.raises(VolaryError, match="1 of the roster's 3 replicas, expected 2"):
+            run_volary(command)
+    assert "No saved roster" in run_volary(f"{command} --ignore-saved-roster")

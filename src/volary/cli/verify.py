@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from volary.cli.common import JsonOption, print_json
+from volary.client.saved_roster import read_newest_roster
 from volary.identity.signatures import Verifier
 from volary.operations.certified_exports import verify_model_file
 from volary.protocol.errors import InputError
@@ -16,12 +17,22 @@ def verify_origin(
     authority: Annotated[Path, typer.Option(help="Your own copy of the authority's certificate.")] = Path(
         "authority.crt"
     ),
+    ignores_saved_roster: Annotated[
+        bool,
+        typer.Option(
+            "--ignore-saved-roster", help="Accept any admin-signed roster, not only the NAME.roster beside --authority."
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Prove that a majority of the replicas committed the file's parameters."""
     if not authority.is_file():
         raise InputError(f"{authority} is not a file; pass the consortium's authority.crt as --authority")
-    origin = verify_model_file(path, Verifier(authority))
+    origin = verify_model_file(
+        path,
+        Verifier(authority),
+        lambda chain_id: None if ignores_saved_roster else read_newest_roster(authority.parent, chain_id),
+    )
     if as_json:
         print_json(origin)
         return
@@ -30,6 +41,8 @@ def verify_origin(
         f"{path} {relation} version {origin.version} of {origin.consortium} (hash {origin.hash}), which a majority of"
         f" the replicas of roster {origin.roster_number} signed."
     )
+    if origin.saved_roster_number is None:
+        typer.echo("No saved roster was checked, so the signers may have been revoked or outnumbered since.")
     if origin.is_adapted or origin.is_calibrated:
         typer.echo(f"No signature covers its {'adaptation' if origin.is_adapted else 'calibration'}.")
     if origin.parent_file_hash:

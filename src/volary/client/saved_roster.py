@@ -39,5 +39,11 @@ def read_trusted_roster(path: Path) -> TrustedRoster | None:
         raise InputError(f"{path}: {error}; copy another member's file, or delete it") from error
 
 
+def read_newest_roster(directory: Path, chain_id: str) -> TrustedRoster | None:
+    """Return the newest saved roster of the members whose certificates are in `directory`."""
+    rosters = (read_trusted_roster(get_roster_path(path, chain_id)) for path in sorted(directory.glob("*.crt")))
+    return max(filter(None, rosters), key=lambda roster: roster.number, default=None)
+
+
 def write_trusted_roster(path: Path, roster: TrustedRoster) -> None:
     write_file_atomically(path, encode_object(roster), _PUBLIC_FILE_MODE)

@@ -6,17 +6,20 @@ from pathlib import Path
 import msgspec
 
 from volary.client.download import LocalModel, Position, download_version
+from volary.client.saved_roster import TrustedRoster
 from volary.client.store_client import StoreClient
 from volary.codec.layout import Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.fraud.scoring.calibration import CALIBRATION_KEY
+from volary.identity.certificates import read_fingerprint
 from volary.identity.quorum import verify_model_certificate
-from volary.identity.signatures import Verifier
+from volary.identity.signatures import MissingQuorumError, Verifier
 from volary.model_origin import ADAPTATION_KEY, CONSORTIUM_KEY, HASH_KEY, PARENT_FILE_HASH_KEY, read_model_file
 from volary.operations.model_files import write_version
 from volary.protocol.chain import Genesis
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.statements import ModelStatement
 from volary.tensor_files import VERSION_KEY
 
 _UNKNOWN_EPOCH = -1
@@ -27,6 +30,7 @@ class VerifiedOrigin(msgspec.Struct, frozen=True):
     version: int
     hash: str
     roster_number: int
+    saved_roster_number: int | None
     is_adapted: bool
     is_calibrated: bool
     parent_file_hash: str | None
@@ -59,7 +63,10 @@ def load_earlier_export(path: Path) -> LocalModel | None:
     return LocalModel(genesis, values, Position(_UNKNOWN_EPOCH, version, file.metadata[HASH_KEY]))
 
 
-def verify_model_file(path: Path, verifier: Verifier) -> VerifiedOrigin:
+def verify_model_file(
+    path: Path, verifier: Verifier, load_roster: Callable[[str], TrustedRoster | None] = lambda _: None
+) -> VerifiedOrigin:
+    """`load_roster(chain_id)` returns the caller's saved roster. Without one, any admin-signed roster is accepted."""
     file = read_model_file(path)
     if file.origin is None or file.origin.certificate is None:
         raise InputError(f"{path} has no certificate of its origin; `volary export` from a running store writes one")
@@ -69,11 +76,22 @@ def verify_model_file(path: Path, verifier: Verifier) -> VerifiedOrigin:
         raise IntegrityError(f"{path}: {error}") from error
     if (statement.hash, statement.model_hash) != (compute_hash(file.origin.manifest), file.origin.model_hash):
         raise IntegrityError(f"{path}: the replicas certified other parameters, those of version {statement.version}")
+    if (trusted := load_roster(file.origin.certificate.roster.chain_id)) is not None:
+        signer = read_fingerprint(file.origin.certificate.roster.certificate)
+        try:
+            if roster.number <= trusted.number or signer not in trusted.admin_fingerprints:
+                verifier.verify_quorum(file.origin.certificate.statement, ModelStatement, trusted.quorum)
+        except MissingQuorumError as error:
+            raise IntegrityError(
+                f"{path} names roster {roster.number}, but in the saved roster {trusted.number}, {error}. If the"
+                " replicas have changed since the export, export it again, or pass --ignore-saved-roster"
+            ) from error
     return VerifiedOrigin(
         consortium=file.metadata[CONSORTIUM_KEY],
         version=statement.version,
         hash=statement.hash,
         roster_number=roster.number,
+        saved_roster_number=None if trusted is None else trusted.number,
         is_adapted=ADAPTATION_KEY in file.metadata,
         is_calibrated=CALIBRATION_KEY in file.metadata,
         parent_file_hash=file.metadata.get(PARENT_FILE_HASH_KEY),
