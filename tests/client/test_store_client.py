@@ -15,6 +15,7 @@ from volary.client import failover, race, upload_path
 from volary.client.replica_list import ReplicaList
 from volary.client.saved_roster import TrustedRoster
 from volary.client.store_client import ForkError, StoreClient
+from volary.client.transport import Request
 from volary.codec.snapshot import compress_chunk
 from volary.concurrency import cancel_tasks
 from volary.configuration import ClientConfig
@@ -282,3 +283,9 @@ async def test_unreachable_store_names_each_replica(cluster):
     with pytest.raises(UnavailableError) as error:
         await (await connect_in_order(cluster, urls, timeout=0.2)).poll_head()
     assert all(url in str(error.value) for url in urls)
+
+
+async def test_missing_endpoint_names_the_upgrade_order(cluster):
+    client = await cluster.connect(cluster.admin_id)
+    with pytest.raises(RefusalError, match="upgrade the replicas before their clients"):
+        await client._call(Request("GET", "/v1/later-endpoint"))

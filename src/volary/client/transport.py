@@ -392,4 +392,8 @@ def _decode_refusal(status: int, body: Buffer) -> RefusalError | UnavailableErro
         refusal = msgspec.json.decode(body, type=Refusal)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return UnavailableError(f"HTTP status {status} without a reason code")
+    if refusal.message == "404: Not Found":  # aiohttp's text for a path without a route.
+        return RefusalError(
+            refusal.reason, "the replica has no such endpoint; upgrade the replicas before their clients"
+        )
     return RefusalError(refusal.reason, refusal.message, refusal.expected)
