@@ -75,6 +75,31 @@ def test_single_bank_does_not_wait_for_an_enrolment_that_never_starts():
     assert list_merged_trainers(roster, [*running, *create_trainers(30, "new")]) == running
 
 
+def test_enrolment_takes_part_once_a_later_one_supplies_the_trainers():
+    roster = add_members(grow_roster(Parameters(4, 1), 5, 100), later := create_trainers(1000, "later"))
+    started_ids = create_trainers(5) | create_trainers(10, "new")
+    assert select_participation(roster, started_ids).waiting_indices == (0,)
+    assert select_participation(roster, started_ids | later).waiting_indices == ()
+
+
+@pytest.mark.parametrize(("old_count", "joint_count", "started_count"), [(0, 100, 42), (5, 94, 40), (3, 97, 37)])
+def test_bank_that_starts_later_does_not_displace_an_enrolment(old_count, joint_count, started_count):
+    bank = {f"later/trainer{index}": Member(Role.TRAINER, ("0" * 64,)) for index in range(6)}
+    roster = add_members(grow_roster(Parameters(4, 1), old_count, joint_count), bank)
+    started_ids, byzantine_count = [*create_trainers(old_count), *create_trainers(started_count, "new")], 0
+    for count in range(len(bank) + 1):
+        parameters, waiting = select_participation(roster, started_ids + list(bank)[:count], byzantine_count)
+        byzantine_count = parameters.max_byzantine_count
+        assert not waiting and byzantine_count >= 9 and parameters.buffer_size <= len(started_ids) + count
+
+
+def test_sealed_f_admits_no_enrolment_that_cannot_fill_its_buffer_or_is_not_needed():
+    roster = add_members(grow_roster(Parameters(4, 1), 5, 1000), later := create_trainers(95, "later"))
+    assert select_participation(roster, create_trainers(5) | create_trainers(394, "new"), 100).waiting_indices == (0,)
+    started_ids = create_trainers(5) | create_trainers(400, "new") | later
+    assert select_participation(roster, started_ids, 10).waiting_indices == (0,)
+
+
 def test_second_enrolment_and_revocation_keep_the_minimum():
     roster = add_members(grow_roster(Parameters(8, 2), 20, 50), create_trainers(50, "later"))
     assert select_parameters(roster, create_trainers(20)) == Parameters(8, 2)
@@ -92,7 +117,8 @@ def test_seal_must_cover_the_started_trainers(buffer_size, byzantine_count, is_v
 
 
 @pytest.mark.parametrize(
-    ("parameters", "waiting", "is_valid"), [((4, 1), (0,), True), ((8, 2), UNSET, False), ((16, 4), UNSET, True)]
+    ("parameters", "waiting", "is_valid"),
+    [((4, 1), ("enrolment:0",), True), ((8, 2), UNSET, False), ((16, 4), UNSET, True)],
 )
 def test_seal_must_cover_a_whole_enrolment_unless_it_waits(parameters, waiting, is_valid):
     roster = grow_roster(Parameters(4, 1), 5, 35)
@@ -126,6 +152,31 @@ def test_enrolment_is_rejected_until_enough_have_started(cluster, run_volary):
     assert cluster.call(submit_and_commit(trainer_ids[9:13], 2)) == (8, {None})
     assert "added together" not in run_volary("status admin.toml")
     assert "Audit passed" in run_volary("audit aggregator.toml")
+
+
+async def test_trainers_that_send_once_do_not_displace_an_enrolment(tmp_path):
+    trainer_ids = list(create_trainers(24))
+    async with Cluster(tmp_path, trainer_ids=trainer_ids, parameters=Parameters(4, 1, rule="mean")) as cluster:
+        members, view = cluster.consortium.roster.members, cluster.replicas[0].ledger.view
+        await change_roster(cluster, functools.partial(revoke_members, member_ids=trainer_ids[4:]))
+        await change_roster(cluster, lambda roster: add_members(roster, {key: members[key] for key in trainer_ids[4:]}))
+
+        async def submit_update(trainer, sequence, base_version):
+            await (await cluster.connect(trainer)).submit_update(
+                *cluster.create_update(trainer, sequence, base_version)
+            )
+
+        # The margin for K = 8 is 10 started trainers. It applies once 4 others can fill a buffer of their own.
+        for trainer in trainer_ids[4:12]:
+            await submit_update(trainer, 1, 0)
+        await wait_until(lambda: view.head.version == 1)
+        await change_roster(cluster, functools.partial(revoke_members, member_ids=trainer_ids[4:7]))
+        for trainer in trainer_ids[:4]:
+            await submit_update(trainer, 1, 1)
+        for trainer in trainer_ids[7:11]:
+            await submit_update(trainer, 2, 1)
+        await wait_until(lambda: view.head.version == 2)
+        assert (view.seal.buffer_size, view.seal.waiting_enrolments, view.participation.waiting) == (8, (), ())
 
 
 async def test_commits_continue_and_a_burst_of_new_trainers_is_covered(tmp_path):

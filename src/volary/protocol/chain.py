@@ -3,6 +3,7 @@
 The manifest is small, so that a reader verifies a long chain cheaply. The list of updates is in the record.
 """
 
+import re
 from collections.abc import Iterable
 
 import msgspec
@@ -12,6 +13,8 @@ from volary.protocol.encoding import Hash, compute_hash
 
 CHUNK_VALUE_COUNT = 262_144
 """float32 values per snapshot chunk (1 MiB); the last chunk may be shorter."""
+ENROLMENT_ID_PREFIX = "enrolment:"
+_ENROLMENT_ID_PATTERN = re.compile(ENROLMENT_ID_PREFIX + "([0-9]{1,9})")
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -69,9 +72,9 @@ class Seal(msgspec.Struct, frozen=True):
     is_discarded: bool = False
     """Stale updates keep the buffer below K. The step rejects the others as `buffer_discarded`, which lets all of
     their trainers submit again."""
-    deferred_ids: tuple[str | int, ...] | msgspec.UnsetType = msgspec.UNSET
+    deferred_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Updates that were moved to a later buffer, since only an unreachable replica can hold their payload, and
-    the `waiting_enrolments`.
+    the `waiting_enrolments`, each as `ENROLMENT_ID_PREFIX` and its index: trainers of 0.7.0 decode only strings.
     An unset field is not encoded, so a seal from before its introduction keeps its bytes."""
     rollback: Rollback | msgspec.UnsetType = msgspec.UNSET
     """The step rejects the whole buffer as `rolled_back`."""
@@ -79,7 +82,8 @@ class Seal(msgspec.Struct, frozen=True):
     @property
     def waiting_enrolments(self) -> tuple[int, ...]:
         """Indices into the roster's `enrolments`. The step rejects their trainers' updates as `enrolment_waiting`."""
-        return tuple(item for item in self.deferred_ids or () if isinstance(item, int))
+        matches = map(_ENROLMENT_ID_PATTERN.fullmatch, self.deferred_ids or ())
+        return tuple(int(match[1]) for match in matches if match)
 
 
 class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):

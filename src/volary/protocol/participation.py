@@ -14,7 +14,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from volary.protocol.chain import Seal
+from volary.protocol.chain import ENROLMENT_ID_PREFIX, Seal
 from volary.protocol.roster import Parameters, Role, Roster
 
 TRAINERS_PER_BYZANTINE_TRAINER = 10
@@ -38,6 +38,11 @@ class Participation(NamedTuple):
     def waiting_indices(self) -> tuple[int, ...]:
         return tuple(item.position for item in self.waiting)
 
+    @property
+    def waiting_ids(self) -> tuple[str, ...]:
+        """For `Seal.deferred_ids`."""
+        return tuple(f"{ENROLMENT_ID_PREFIX}{index}" for index in self.waiting_indices)
+
 
 class _StartedEnrolment(NamedTuple):
     position: int
@@ -45,22 +50,38 @@ class _StartedEnrolment(NamedTuple):
     started_count: int
 
 
-def select_participation(roster: Roster, started_ids: Collection[str]) -> Participation:
-    """Return what is in force once the members in `started_ids` have sent an update."""
+def select_participation(
+    roster: Roster, started_ids: Collection[str], sealed_byzantine_count: int = 0
+) -> Participation:
+    """Return what is in force once the members in `started_ids` have sent an update.
+
+    `sealed_byzantine_count` is the f of the newest seal. Enrolments need no margin to keep it, so trainers that start
+    later cannot displace one that takes part and fills its buffer.
+    """
     if roster.parameters.minimum is UNSET:
         return Participation(roster.parameters)
-    started_count, enrolments = _count_started_trainers(roster, started_ids)
-    covered_count, waiting = started_count, []
-    for item in enrolments:
+    started_count, waiting = _count_started_trainers(roster, started_ids)
+    covered_count = started_count
+
+    def count_missing_trainers(item: _StartedEnrolment, kept_byzantine_count: int = 0) -> int:
         current, raised = (_scale_parameters(roster, covered_count + size) for size in (0, item.trainer_count))
         # The margin keeps commits going. If the others cannot fill a buffer either, there are none to keep.
-        margin = raised.max_byzantine_count if started_count >= current.buffer_size else 0
+        needs_margin = started_count >= current.buffer_size and current.max_byzantine_count >= kept_byzantine_count
+        margin = raised.max_byzantine_count if needs_margin else 0
         required_count = min(raised.buffer_size + margin, started_count + item.trainer_count)
-        if raised != current and (missing_count := required_count - started_count - item.started_count) > 0:
-            waiting.append(WaitingEnrolment(*item, missing_count))
-        else:
-            covered_count, started_count = covered_count + item.trainer_count, started_count + item.started_count
-    return Participation(_scale_parameters(roster, covered_count), tuple(waiting))
+        return 0 if raised == current else max(0, required_count - started_count - item.started_count)
+
+    # An enrolment that takes part can supply the trainers that an earlier one lacks.
+    while admitted := next(
+        (item for kept in (0, sealed_byzantine_count) for item in waiting if not count_missing_trainers(item, kept)),
+        None,
+    ):
+        waiting.remove(admitted)
+        covered_count, started_count = covered_count + admitted.trainer_count, started_count + admitted.started_count
+    return Participation(
+        _scale_parameters(roster, covered_count),
+        tuple(WaitingEnrolment(*item, count_missing_trainers(item, sealed_byzantine_count)) for item in waiting),
+    )
 
 
 def is_trainer_waiting(trainer: str, roster: Roster, waiting_indices: Collection[int]) -> bool:

@@ -259,7 +259,7 @@ class Ledger:
             buffer_size=parameters.buffer_size,
             max_byzantine_count=parameters.max_byzantine_count,
             max_staleness=parameters.max_staleness,
-            deferred_ids=view.participation.waiting_indices or msgspec.UNSET,
+            deferred_ids=view.participation.waiting_ids or msgspec.UNSET,
             rule=parameters.rule,
             rule_version=rule_version,
             time=unix_time,

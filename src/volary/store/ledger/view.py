@@ -229,8 +229,9 @@ class LedgerView:
         if any(entry.key in (PINS_KEY, LOSSES_KEY) for entry in changes.entries):
             self.pins = tuple(pin for pin in self.saved_pins if not self.is_version_lost(pin))
         has_new_participants = len(self.inbox) != started_count
-        if has_new_participants or any(entry.key == ROSTER_KEY for entry in changes.entries):
-            self.participation = select_participation(self.roster, self.inbox)
+        if has_new_participants or any(entry.key in (ROSTER_KEY, SEAL_KEY) for entry in changes.entries):
+            sealed_byzantine_count = self.seal.max_byzantine_count if SEAL_KEY in self._key_revisions else 0
+            self.participation = select_participation(self.roster, self.inbox, sealed_byzantine_count)
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         may_admit = has_new_participants and bool(self.roster.enrolments)

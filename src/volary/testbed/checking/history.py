@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.chain import ENROLMENT_ID_PREFIX, Manifest, VersionRecord
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
 
@@ -222,7 +222,7 @@ def create_chain_entry(
         merged,
         rejected,
         model_hash,
-        tuple(item for item in deferred_ids if isinstance(item, str)),
+        tuple(item for item in deferred_ids if not item.startswith(ENROLMENT_ID_PREFIX)),
         manifest.delta_size,
         restored_version,
     )
