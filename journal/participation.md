@@ -40,6 +40,11 @@ It takes part once the started trainers reach K + f, so the f compromised ones c
 The seal lists the waiting enrolments, which keeps the step a function of the seal and the roster. They share the field `deferred_ids`: a 16th field, even an unset one, made msgspec write a longer map header and changed the golden hashes. The cost is that the first half of a large enrolment trains for nothing. A single bank never waits, so for
 banks that are added one by one both holes remain, and the admin's timing decides. An enrolment of which over 60% stop after it has taken part still stops the commits, as any crash of that size does.
 
+An independent check found that this rule was not monotone. In a new consortium, 42 of 100 jointly enrolled trainers committed under f = 10. Once the four trainers of a later bank had started,
+the margin applied: the 42 were rejected, and that bank alone filled the buffer under f = 1. Now the margin is waived where waiting would lower f below that of the newest seal.
+A threshold of exactly half is monotone without the seal, but would stop a new consortium with 40 to 49% of its trainers, which 0.7.0 served.
+The check also found that one pass in roster order ignored the trainers of later enrolments, and that 0.7.0 cannot decode integers in a seal's `deferred_ids`.
+
 ## Results
 Real processes on two loaded cores, one run: one command enrolled 1,200 trainers of 300 banks in 22 s, with one roster. The five running trainers kept committing 58 versions a minute
 with K = 4, and the audit passed.
