@@ -1,5 +1,6 @@
 """Updates on storage nodes that fail, lose their disks, join and leave."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
 from volary.protocol.errors import RefusalError, UnavailableError
 from volary.store.config import RetentionConfig
+from volary.store.shards import inventories
 from volary.store.submit import payload_repair
 
 pytestmark = pytest.mark.integration
@@ -118,6 +120,28 @@ async def test_the_last_reachable_copy_of_a_pending_update_cannot_be_revoked(tmp
         await cluster.revoke_nodes(1, 2)
         await cluster.stop_nodes(1, 2, wipe=True)
         await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
+
+
+async def test_a_restarted_replica_misses_no_payload_that_the_nodes_have_yet_to_report(tmp_path, monkeypatch):
+    """It would copy every retained update through its own link."""
+    monkeypatch.setattr(inventories, "_ANSWER_TIMEOUT_SECONDS", 3600.0)
+    is_released, poll_node = asyncio.Event(), inventories.Inventories._poll_node
+
+    async def poll_when_released(*arguments):
+        await is_released.wait()
+        await poll_node(*arguments)
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        await cluster.wait_for_outcomes(await cluster.submit_updates(cluster.trainer_ids[:3]))
+        await cluster.stop_replica(0)
+        monkeypatch.setattr(inventories.Inventories, "_poll_node", poll_when_released)
+        start = asyncio.create_task(cluster.start_replicas(0))
+        await wait_until(lambda: 0 in cluster.replicas and cluster.replicas[0].chain.get_hash(1))
+        search = asyncio.create_task(cluster.replicas[0].retained_payloads.find_missing_payloads(1))
+        await asyncio.wait([search], timeout=0.5)
+        is_released.set()
+        await start
+        assert await search == {}
 
 
 async def test_a_node_with_a_full_disk_is_replaced(tmp_path):

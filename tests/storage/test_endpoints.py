@@ -44,3 +44,12 @@ async def test_other_failures_do_and_only_an_outage_lasts(error, is_used):
 
 async def test_two_nodes_are_not_used():
     assert await call_failing_nodes(create_endpoints(2)) is None
+
+
+async def test_a_call_moves_to_the_replicas_if_the_nodes_are_revoked_during_it():
+    async def attempt(url, stall_timeout):
+        endpoints.apply_roster(Roster(1, None, Parameters(3, 0), {}))
+        raise DOWN
+
+    endpoints = create_endpoints()
+    assert await endpoints.call_any(attempt, 3600, int) is None

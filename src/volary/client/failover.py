@@ -247,6 +247,8 @@ class ReplicaSet:
 
     def _raise_final_error(self, race: Race[T], is_expired: bool) -> None:
         """Raise the error that ends a call after one pass, which a busy replica may have ended early."""
+        if not self._endpoints:
+            raise UnavailableError("the roster has removed every URL during the call")
         errors: dict[str, VolaryError] = race.errors | {
             attempt.url: StallError(f"no progress for {attempt.stall_timeout:.1f} s") for attempt in race.attempts
         }

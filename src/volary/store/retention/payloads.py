@@ -24,6 +24,7 @@ class RetainedPayloads:
         """Return the version of each payload that this replica lacks and another may hold, by update ID."""
         manifests = self._chain.get_manifests(head_version + 1 - self._retained_version_count, head_version)
         ids_by_manifest = self._ids_by_manifest = {data: await self._list_update_ids(data) for data in manifests}
+        await self._blobs.storage.inventories.wait_for_first_polls()
         local_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
         versions = {
             update_id: version

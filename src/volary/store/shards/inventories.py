@@ -22,6 +22,7 @@ from volary.store.shards.holdings import Holdings
 _MIN_POLL_SECONDS = 0.08
 """Lets changes form batches on a fast network."""
 _RETRY_SECONDS = 0.5
+_ANSWER_TIMEOUT_SECONDS = 2 * STALL_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -94,6 +95,10 @@ class Inventories:
             await self._changed.wait(deadline - time.monotonic())
         return True
 
+    async def wait_for_first_polls(self) -> None:
+        """Until a node's first poll has ended, the holdings lack everything that it holds."""
+        await self.wait_until(lambda: not self.select_nodes("starting"), _ANSWER_TIMEOUT_SECONDS)
+
     async def refresh(self) -> bool:
         """Wait for a new answer of each node that is reachable. Return whether every node has given one."""
         start_time = time.monotonic()
@@ -102,7 +107,7 @@ class Inventories:
             current_ids = {key for key, follower in self._followers.items() if follower.poll_time >= start_time}
             return self._membership.storage_nodes.keys() - current_ids
 
-        await self.wait_until(lambda: select_outdated() <= self.select_nodes("unreachable"), 2 * STALL_SECONDS)
+        await self.wait_until(lambda: select_outdated() <= self.select_nodes("unreachable"), _ANSWER_TIMEOUT_SECONDS)
         return not select_outdated() and not self.select_nodes("unreachable")
 
     async def _follow_node(self, node_id: str, follower: _Follower) -> None:
