@@ -15,7 +15,7 @@ from volary.testbed.simulator import Checkpoint, SimulationResult, SimulationSet
 from volary.testbed.simulator.central import evaluate_central_model
 from volary.testbed.simulator.workload import ULB_SCHEMA, create_workload, find_target_holders, limit_target_holders
 
-pytestmark = pytest.mark.simulation
+pytestmark = [pytest.mark.simulation, pytest.mark.timeout(1200)]
 
 SMALL_RUN = SimulationSettings(
     bank_count=20,
@@ -176,6 +176,7 @@ def test_trigger_backdoor_passes_without_the_filter_and_the_defence():
     assert measure_trigger_loss() > 0.3
 
 
+@pytest.mark.xdist_group("batch_seeds")
 @pytest.mark.parametrize("batch_seed", range(5))
 def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through(batch_seed):
     assert measure_trigger_loss(is_evaluating=True, batch_seed=batch_seed) < 0.1
@@ -186,11 +187,13 @@ def test_trainers_undo_a_trigger_backdoor_on_other_data():
     assert measure_trigger_loss(is_evaluating=True, seed=6) < 0.1
 
 
+@pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
     assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
+@pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_numeric_trigger():
     assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
 
