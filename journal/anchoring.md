@@ -46,6 +46,12 @@ tolerance of 3, 2.7 at 5 and 0.4 at 8, from 65.4 (0.7.0: 53.3).
 first layer's gain on columns with few values, with a tolerance of 8 for rows, cost 3.3. An honest bank's own risky category and an attack
 [send the same messages](bugs/accuracy-promise-lower-bound.md).
 
+## Fewer than five banks
+
+A rolling upgrade from 0.7.0 with 3 banks and 12 real trainers (`payments`, seed 0) held an AUPRC of 0.508 on upgraded replicas, and fell to 0.478 within 70 s of the trainers' upgrade.
+From one pin at 0.509, 170 more versions gave 0.480 with anchoring, 0.502 without, and 0.505 if all rows were released too (one run each). One of so few banks exceeds f anyway, so `volary train`
+anchors only from five banks on. That threshold was not tuned.
+
 ## Faults of the first versions
 
 - A bank shrank the category of its own frauds, since only legitimate reads counted. Frauds now count where [updates may reveal them](category-support.md).

@@ -125,3 +125,14 @@ def test_update_has_the_step_unless_it_lacks_work_records_or_decay(step_count, r
     optimizer.run_steps(step_count)
     controller.finish_update()
     assert (optimizer.model.embedding[FOREIGN_ROW, 0] < 0.4) == is_shrunk
+
+
+def test_anchoring_starts_with_the_fifth_bank():
+    optimizer, bank_counts = LocalOptimizer(create_model(), DATASET, np.random.default_rng(0)), iter([4, 5])
+    optimizer.model.embedding[FOREIGN_ROW, 0], optimizer.has_weight_decay = 0.8, True
+    controller = UpdateController(optimizer, lambda: next(bank_counts))
+    for is_shrunk in (False, True):
+        controller.start_update()
+        optimizer.run_steps(1)
+        controller.finish_update()
+        assert (optimizer.model.embedding[FOREIGN_ROW, 0] < 0.4) == is_shrunk

@@ -2,17 +2,19 @@
 
 import functools
 
+import numpy as np
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
-from tests.support.trainers import change_roster
+from tests.support.trainers import change_roster, create_trainer_config
+from volary import Trainer
 from volary.identity.roster import MAX_MEMBER_COUNT, add_members, check_member_count, revoke_members
 from volary.protocol.chain import Seal
 from volary.protocol.errors import InputError, RefusalError
 from volary.protocol.participation import find_seal_errors, is_trainer_waiting, select_participation
-from volary.protocol.roster import Member, Parameters, Role, Roster
+from volary.protocol.roster import Member, Parameters, Role, Roster, get_bank
 
 pytestmark = pytest.mark.integration
 
@@ -237,3 +239,13 @@ def test_roster_beyond_the_limit_is_refused_but_can_shrink(cluster):
         cluster.call(change_roster(cluster, lambda roster: replace(roster, members=roster.members | members)))
     stored = Roster(0, None, Parameters(4, 1), create_trainers(MAX_MEMBER_COUNT + 2))
     check_member_count(revoke_members(stored, ["bank0/trainer"]), stored)
+
+
+def test_trainer_counts_the_banks_that_have_trainers(cluster):
+    members = {f"later/trainer{index}": Member(Role.TRAINER, (str(index) * 64,)) for index in range(2)}
+    cluster.call(change_roster(cluster, lambda roster: add_members(roster, members)))
+    with Trainer(
+        create_trainer_config(cluster), cluster.layout.split(np.zeros(cluster.layout.size, np.float32))
+    ) as trainer:
+        trainer.synchronize()
+        assert trainer.bank_count == len(set(map(get_bank, cluster.trainer_ids))) + 1 == trainer.trainer_count - 1

@@ -10,7 +10,7 @@ from volary.client.download import LocalModel
 from volary.codec.sparse import get_max_payload_size
 from volary.protocol.errors import VolaryError
 from volary.protocol.monitoring import DiscardReason
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, get_bank
 from volary.retry import SYSTEM_RANDOM
 from volary.trainer.base import UnmergedPayload, WaitCancelledError
 from volary.trainer.session import Session
@@ -55,6 +55,11 @@ class SessionConnection:
     def trainer_count(self) -> int:
         roster = self._shared.client.roster
         return 0 if roster is None else len(roster.select_members(Role.TRAINER))
+
+    @property
+    def bank_count(self) -> int:
+        roster = self._shared.client.roster
+        return 0 if roster is None else len(set(map(get_bank, roster.select_members(Role.TRAINER))))
 
     def get_status(self) -> StoreStatus:
         self.session.raise_background_error()

@@ -122,6 +122,11 @@ class Trainer(BaseTrainer):
             self._jump_check.close()
 
     @property
+    def bank_count(self) -> int:
+        """The number of banks with a trainer in the newest downloaded roster."""
+        return self._connection.bank_count
+
+    @property
     def genesis(self) -> Genesis:
         return self._session.model.genesis
 

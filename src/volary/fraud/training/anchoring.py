@@ -31,6 +31,8 @@ IGNORED_READ_COUNT = 4
 """A row with at most this many reads counts as unread, so that an update does not reveal single records."""
 MIN_RECORD_COUNT = 5000
 """With fewer legitimate records, common rows would look unread."""
+MIN_BANK_COUNT = 5
+"""With fewer, one bank has more than f trainers anyway, and its own categories are much of what there is to learn."""
 MAX_ROW_STEP = 1.0
 """A row's step is as long as its excess in scores, up to this."""
 MAX_STEP_RATIO = 4.0

@@ -1,6 +1,8 @@
 """What the reference trainer adds to plain optimizer steps when they are to be merged with other banks' work."""
 
-from volary.fraud.training.anchoring import MIN_RECORD_COUNT, RowAnchor
+from collections.abc import Callable
+
+from volary.fraud.training.anchoring import MIN_BANK_COUNT, MIN_RECORD_COUNT, RowAnchor
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.update import UpdateBuilder
 
@@ -8,8 +10,9 @@ from volary.fraud.training.update import UpdateBuilder
 class UpdateController:
     """Call `start_update` and `finish_update` around the local work of each update. Other steps are plain."""
 
-    def __init__(self, optimizer: LocalOptimizer) -> None:
+    def __init__(self, optimizer: LocalOptimizer, get_bank_count: Callable[[], int] = lambda: MIN_BANK_COUNT) -> None:
         self._optimizer = optimizer
+        self._get_bank_count = get_bank_count
         self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
         self._anchor: RowAnchor | None = None
         self._start_step_count = optimizer.step_count
@@ -39,7 +42,8 @@ class UpdateController:
         optimizer = self._optimizer
         has_work = optimizer.step_count > self._start_step_count
         has_records = len(optimizer.sampler.legitimate_rows) >= MIN_RECORD_COUNT
-        return has_work and has_records and optimizer.has_weight_decay and optimizer.model.embedding.size > 0
+        is_model_eligible = optimizer.has_weight_decay and optimizer.model.embedding.size > 0
+        return has_work and has_records and is_model_eligible and self._get_bank_count() >= MIN_BANK_COUNT
 
     def discard_work(self) -> None:
         """Forget the recorded steps and Adam's moments, which would bring discarded work back."""

@@ -127,7 +127,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
         records = data.load()
     optimizer = LocalOptimizer(model, records.training, np.random.default_rng(), config.optimizer)
     optimizer.has_weight_decay = has_weight_decay
-    controller = UpdateController(optimizer)
+    controller = UpdateController(optimizer, lambda: trainer.bank_count)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
     on_refresh = functools.partial(set_holdout, trainer, model)
     on_refresh(records)
