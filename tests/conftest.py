@@ -1,17 +1,27 @@
 import logging
 import os
 import platform
+from importlib.metadata import version
 
 import pytest
+from packaging.version import Version
 
-# Training amplifies rounding, so a seeded simulation repeats only with one BLAS kernel. This one needs AVX2, and runs
-# on Intel and AMD. OpenBLAS reads the variable when numpy is first imported.
-os.environ.setdefault("OPENBLAS_CORETYPE", "Haswell" if platform.machine() == "x86_64" else "")
+# Training amplifies rounding, so a seeded simulation repeats on another CPU only with the same numeric kernels.
+# These need AVX2, and run on Intel and AMD. Each library reads its variable when it is first imported.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+if platform.machine() == "x86_64":
+    os.environ.setdefault("OPENBLAS_CORETYPE", "Haswell")
+    os.environ.setdefault("ATEN_CPU_CAPABILITY", "avx2")
+    os.environ.setdefault("MKL_CBWR", "COMPATIBLE")  # MKL's only reproducible mode on AMD.
+    if Version(version("numpy")) >= Version("2.4"):  # Earlier releases have other names, and warn about these.
+        os.environ.setdefault("NPY_DISABLE_CPU_FEATURES", "X86_V4 AVX512_ICL AVX512_SPR")
 
 
 REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
 """Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
 MIN_CORE_COUNT_FOR_CONCURRENT_CONSORTIA = 16
+SIMULATION_TIMEOUT_SECONDS = 1200
+"""A simulation waits for nothing, so its duration depends only on the machine's load."""
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -26,6 +36,8 @@ def pytest_collection_modifyitems(items):
     for item in items:
         is_shared = is_small_machine and item.path.name in REAL_TIME_FILES
         item.add_marker(pytest.mark.xdist_group("real_time" if is_shared else item.path.stem))
+        if item.get_closest_marker("simulation"):
+            item.add_marker(pytest.mark.timeout(SIMULATION_TIMEOUT_SECONDS))
 
 
 def get_tier_order(item):

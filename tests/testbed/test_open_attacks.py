@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from volary.testbed.attacks import Placement
 from volary.testbed.simulator import SimulationSettings, run_simulation
 
-pytestmark = [pytest.mark.simulation, pytest.mark.timeout(1200)]
+pytestmark = pytest.mark.simulation
 
 MAX_LOSS = 0.02
 BASE = SimulationSettings(
