@@ -8,8 +8,8 @@ from volary.testbed.simulator import SimulationSettings, run_simulation
 pytestmark = pytest.mark.simulation
 
 BASE = SimulationSettings(
-    data="payments",
-    seed=9100,
+    data="issuers",
+    seed=9200,
     bank_count=12,
     trainers_per_bank=2,
     parameter_count=30_000,
