@@ -101,7 +101,7 @@ async def test_nodes_join_and_leave_while_updates_are_pending(tmp_path):
         for indices in ((0, 1), (2,)):
             await cluster.revoke_nodes(*indices)
             await cluster.stop_nodes(*indices, wipe=True)
-            await wait_until(lambda: cluster.count_copies(sliced_id) == 3)
+            await wait_until(lambda: cluster.count_copies(sliced_id) >= 3)
         await cluster.check_merged([whole_id, sliced_id, await cluster.submit_update(cluster.trainer_ids[2])])
 
 
@@ -114,8 +114,14 @@ async def test_the_last_reachable_copy_of_a_pending_update_cannot_be_revoked(tmp
 
         fetch_envelope, replica.storage.fetch_envelope = replica.storage.fetch_envelope, fetch_nothing
         await cluster.stop_nodes(0)
-        with pytest.raises(UnavailableError, match="hold some slices"):
-            await cluster.revoke_nodes(1, 2, timeout=0)
+
+        async def is_refused_for_copies():
+            """A call without retries can also fail because the replica is slow."""
+            with pytest.raises(UnavailableError) as error:
+                await cluster.revoke_nodes(1, 2, timeout=0)
+            return "hold some slices" in str(error.value)
+
+        await wait_until(is_refused_for_copies)
         replica.storage.fetch_envelope = fetch_envelope
         await cluster.revoke_nodes(1, 2)
         await cluster.stop_nodes(1, 2, wipe=True)

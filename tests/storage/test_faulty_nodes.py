@@ -49,7 +49,6 @@ def intercept_calls(cluster, intercept):
 
 async def test_a_spare_node_computes_the_slices_of_two_that_hang(tmp_path, monkeypatch):
     monkeypatch.setattr(rounds, "LAG_SECONDS", 0.2)
-    monkeypatch.setattr(rounds, "MAX_LAG_SECONDS", 3600.0)
     async with ShardedCluster(tmp_path, 5) as cluster:
         for index in (0, 1):
             intercept_step(cluster.nodes[index], withhold_progress)
