@@ -92,7 +92,29 @@ A routine audit's cost follows the outcomes since the last one: a day at the tar
 - With 19,456 unreadable segments, the scrub marked all of them within minutes, and each finding recomputed the status of the whole catalog, which took half a core. An outage of the volume would have done the same,
   and would also have deleted the largest runs. The scrub now pauses after a finding, and a run that is readable again is reused.
 
+## A second look
+
+These runs used real processes with segments of 6 versions, so that they cross the threshold every few seconds. Each is a single run.
+
+| Run | Result |
+|---|---|
+| 8 trainers, 596 versions. Replicas killed, paused, wiped, reverted and full; a rollback; trainers absent for over 200 versions | Promises 1 to 3 held, and the longest commit gap was 7.7 s. The auditor could not recompute 10 versions, whose payloads the run kept for only 4 versions |
+| 4 storage nodes, 4.2M parameters, 172 versions. A replica wiped, one reverted, one's archive deleted; a rollback | Promises 1, 2, 3 and 5 held |
+| Stores written by releases 0.5.0 and 0.7.0, under load. Archives deleted, corrupted and swapped; a rollback to an archived pin, export, incremental backups, a restore, audits | Every outcome and the pinned model were unchanged |
+
+**A replayed update could get a second outcome.** A signer searched the archive for an update that the step does not read for one second only, since the base version in its inbox entry could be false.
+
+| Option | |
+|---|---|
+| Refuse entries whose base version is archived | A faulty replica states a recent one |
+| Always search the whole archive | One stale update stops commits for as long as a needed signer fetches its archive |
+| Read the header from the payload | A destroyed payload has none, and storage nodes add a round trip |
+| Put the header into the inbox entry (**chosen**) | The ID then proves the base version, and an outcome is always later than that. It adds about 200 bytes per entry; the effect on throughput was not measured. An entry without a valid header needs a complete search |
+
+Reading the code found four more ways to lose a copy. Hot files were deleted on the strength of a directory listing, without reading the segment back. An incremental backup linked its predecessor's damaged segments,
+so damage outlived the replica's repair; it now reads them, which makes it linear in the archive's size. A restore kept a damaged file in `archive_directory`. And replicas could share that directory, so one file counted as a majority.
+
 ## What still grows
 
-The catalog takes about 150 bytes on disk per segment, and is rewritten at each checkpoint. Rosters stay hot. A backup reads the manifests of every segment, and a restore and a full audit read every record.
+The catalog takes about 150 bytes on disk per segment, and is rewritten at each checkpoint. Rosters stay hot. A backup reads every segment, and a restore and a full audit read every record.
 Fetching the archive, which `ready` waits for, is linear too. Packs remain for the hot versions, since a rejoin writes one file per page, and they are how a store of release 0.7.0 opens unchanged.
