@@ -116,6 +116,13 @@ def convert_settings(run):
     return msgspec.convert(fields, SimulationSettings, strict=False)
 
 
+def get_slow_weights(result):
+    """Return the mean weight of each honest trainer of a slow bank that sent an update."""
+    slow_banks, size = result.settings.get_slow_banks(), result.settings.trainers_per_bank
+    weights = (result.trainer_weights[index] for index in result.get_honest_trainers() if index // size in slow_banks)
+    return [weight for weight in weights if weight is not None]
+
+
 def measure_run(run, reference_names):
     """Constants are changed in this process, so each run needs its own."""
     settings, start_seconds = convert_settings(run), time.process_time()
@@ -127,17 +134,19 @@ def measure_run(run, reference_names):
             module = pkgutil.resolve_name(f"volary.{module_name}:")
             getattr(module, name)
             setattr(module, name, ast.literal_eval(run[path]))
+        attackers, slow_weights = [], []
         if run["algorithm"] == "volary":
             result = run_simulation(settings)
-            curve, attackers = result.curve, result.attackers
+            curve, attackers, slow_weights = result.curve, result.attackers, get_slow_weights(result)
         else:
             _, options = comparison_baselines.parse_arguments(shlex.split(run["algorithm"]))
-            curve, attackers = comparison_baselines.measure_curve(settings, create_workload(settings), options), []
+            curve = comparison_baselines.measure_curve(settings, create_workload(settings), options)
     return {
         "run": run,
         "curve": [(point.time, point.auprc) for point in curve],
         "last": msgspec.structs.asdict(curve[-1]),
         "attacker_banks": sorted({trainer // settings.trainers_per_bank for trainer in attackers}),
+        "slow_weights": slow_weights,
         "cpu_seconds": round(time.process_time() - start_seconds),
     }
 
@@ -157,6 +166,7 @@ def summarize_result(result):
     is_honest = ~np.isin(np.arange(settings.bank_count), result["attacker_banks"])
     banks, central_banks = np.array(last["bank_auprcs"]), np.array(central[1:])
     floors = np.maximum(BANK_CENTRAL_SHARE * central_banks, np.array(local or 0.0) - BANK_LOCAL_MARGIN)
+    slow_weights = result.get("slow_weights") or [math.nan]
     return {
         "central": f"{100 * central[0]:.1f}" + (f" (LightGBM {100 * lightgbm[0]:.1f})" if lightgbm else ""),
         "s to 80%": f"{find_hold_time(times, auprcs, 0.8 * central[0]):.0f}",
@@ -167,6 +177,7 @@ def summarize_result(result):
         "bank mean %": f"{100 * banks[is_honest].mean() / central_banks[is_honest].mean():.1f}",
         "% of banks gain": f"{100 * (banks >= floors)[is_honest].mean():.0f}" + ("" if local else "*"),
         "slow recall": f"{100 * last['slow_recall']:.0f}",
+        "slow weight (lowest)": f"{np.mean(slow_weights):.2f} ({min(slow_weights):.2f})",
         "balanced accuracy": f"{100 * last['balanced_accuracy']:.1f}",
         "CPU s": result["cpu_seconds"],
     }
