@@ -59,11 +59,27 @@ With 1.28 steps a second, a rate of 0.01 instead of 0.001 raised the share at 60
 
 ## Untuned seeds
 
-[Performance](../docs/performance.md#simulated-learning) has seeds 940 and 941. The reference model's runs had two plain first updates, which were then [dropped](local-update.md#the-first-updates).
+[Performance](../docs/performance.md#simulated-learning) has seeds 940 and 941 with the shipped defaults. They are within 0.6% of central of earlier runs with a variant, which this section describes. The reference model's runs had two plain first updates, which were then [dropped](local-update.md#the-first-updates).
 Seed 941 and the PyTorch runs had an initial rate of 3, which was dropped too, and seed 941 an earlier form of anchoring. On the tuning seed, the plain updates cost 1.7 points after a minute, and a rate of 4 changed the time to 80% by 1 s.
 
 With 1,200 trainers and 10% sign flippers, 80% took 128 s against 259 s for release 0.7.0 (119 s with the rate of 3), so the factor of about 2 has not improved. With 100 trainers, thirteen variations of the rates, norms, averaging,
 flattening and margins gave 80 to 105 s against 82 s: the first 16 rounds cannot be shortened by a constant. Only shorter rounds would help, and the store limits those to 125 updates a second.
 
 In the same runs the filter left slow trainers 86% to 89% of their weight on `issuers`, and 73% on `payments`, where the lowest was 9% (37% and 3% with the rate of 3). Before anchoring and the limit on persistent opposition,
-seed 930 of `issuers` had 100%. The cause was not traced.
+seed 930 of `issuers` had 100%. The cause was not traced then.
+
+## An initial rate of 3
+
+Rule version 8 starts at 2.5, and version 7 at 3. A loop whose updates agree therefore [learns more slowly](local-update.md#the-first-updates). The option was a rate of 3 with
+annealing lengths of five sixths, which leaves the later rates about equal. 100 trainers, seed 940, 1,800 s, one run each:
+
+| | `payments`: 2.5 | 3 | `issuers`: 2.5 | 3 |
+|---|---|---|---|---|
+| Holds 80% | 85 s | 90 s | 334 s | 351 s |
+| Holds 90% | 177 s | 238 s | 868 s | 952 s |
+| Share at 600 s | 95.5% | 93.9% | 87.0% | 85.0% |
+| Share at the end | 97.5% | 97.8% | 94.1% | 94.0% |
+| Slow trainers' weight: mean (lowest) | 0.74 (0.21) | 0.58 (0.27) | 0.93 (0.58) | 0.84 (0.58) |
+
+Four real PyTorch trainers with equal data gained: after 20 versions, the recall in a channel that they had not seen was 0.821 instead of 0.794.
+**Not shipped:** on both realistic generators it is slower, and slow trainers lose more weight. Seed 940 was used for this decision, which left the defaults unchanged.

@@ -125,7 +125,7 @@ While banks agree, 32 sequential steps that also train the table gain more than 
 **Not shipped.** With one or two such updates, the only bank with a pattern kept 44% to 47% of its weight instead of 79%, although the pattern was learned.
 
 A PyTorch loop whose updates agree is also slower than under rule version 7, because the rate is lower: after 20 versions of four trainers, its loss was 0.31 against 0.23.
-Less flattening did not change that. An initial rate of 3 or 3.5 with the same tail gave 0.27 and 0.24. It was not checked against the attacks, and is not shipped either.
+Less flattening did not change that. An initial rate of 3 or 3.5 with the same tail gave 0.27 and 0.24. A rate of 3 is [slower on realistic data](gap-to-central.md#an-initial-rate-of-3), and is not shipped either.
 
 ## Small data
 
