@@ -4,13 +4,13 @@ No answer of a storage node is final: an acknowledgement needs a quorum's signat
 only sends the client to the replicas.
 """
 
-import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from volary.client.failover import ReplicaSet
+from volary.client.transport import HandshakeRefusedError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role, Roster
@@ -19,6 +19,8 @@ from volary.retry import add_jitter
 T = TypeVar("T")
 
 _TIMEOUT_SECONDS = 5.0
+_BUSY_SECONDS = 60.0
+"""A client stays at a busy node for half to all of this. Under overload, moving only costs the next one a handshake."""
 _MIN_BYPASS_SECONDS = 20.0
 _MAX_BYPASS_SECONDS = 1800.0
 """A bank's firewall may block the storage nodes for good."""
@@ -59,22 +61,21 @@ class StorageEndpoints:
 
         Busy nodes raise UnavailableError after `timeout`, since the replicas have even less capacity.
         """
-        deadline, busy_urls = time.monotonic() + timeout, set[str]()
+        start_time, busy_seconds, busy_urls = time.monotonic(), add_jitter(_BUSY_SECONDS), set[str]()
 
         async def call_node(url: str, stall_timeout: float) -> T:
             if url in self._skipped_urls:
                 raise UnavailableError("it was busy")
             try:
                 return await attempt(url, stall_timeout)
-            except RefusalError as error:
-                if error.reason is Reason.RATE_LIMITED:
+            except (RefusalError, HandshakeRefusedError) as error:
+                if not isinstance(error, RefusalError) or error.reason is Reason.RATE_LIMITED:
                     busy_urls.add(url)
                 raise
 
-        for rotation in itertools.count():
-            if not self.is_used:
-                break
+        while self.is_used:
             busy_urls.clear()
+            rotation = int((time.monotonic() - start_time) / busy_seconds)
             try:
                 result = await self.nodes.call_any(
                     call_node, min(timeout, _TIMEOUT_SECONDS), get_progress, bool(send_padding), rotation, send_padding
@@ -85,7 +86,7 @@ class StorageEndpoints:
                 self._skipped_urls = frozenset(busy_urls if len(busy_urls) == 1 else ())
                 if not busy_urls:
                     self._start_bypass(error)
-                elif time.monotonic() >= deadline:
+                elif time.monotonic() - start_time >= timeout:
                     raise
             else:
                 self._bypass_seconds, self._skipped_urls = 0.0, frozenset()

@@ -19,6 +19,9 @@ _BURST_SECONDS = 0.2
 _PROPORTIONAL_GAIN = 0.2
 _INTEGRAL_GAIN_PER_SECOND = 0.035
 """Both act on the logarithm of the rate. Without the first, the rate and the queue oscillate (journal/sharding.md)."""
+_IDLE_ERROR = 0.4
+_IDLE_GAIN_PER_SECOND = 0.4
+"""Above _IDLE_ERROR nothing is queued, so the rate recovers faster."""
 _MIN_ERROR = -4.0
 _THROUGHPUT_SECONDS = 5.0
 _MIN_THROUGHPUT_SHARE = 0.7
@@ -63,7 +66,10 @@ class UploadPacer:
         self._throughput = self._throughput * decay + stored_size / _THROUGHPUT_SECONDS
         self._error = max(_MIN_ERROR, 1 - seconds / TARGET_SCATTER_SECONDS)
         if self._error < 0 or self._next_time > now:
-            factor = math.exp(_INTEGRAL_GAIN_PER_SECOND * self._error * min(1.0, now - self._sample_time))
+            growth = _INTEGRAL_GAIN_PER_SECOND * self._error + _IDLE_GAIN_PER_SECOND * max(
+                0.0, self._error - _IDLE_ERROR
+            )
+            factor = math.exp(growth * min(1.0, now - self._sample_time))
             self._base_rate = max(
                 MIN_BYTES_PER_SECOND, _MIN_THROUGHPUT_SHARE * self._throughput, self._base_rate * factor
             )

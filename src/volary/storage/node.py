@@ -93,7 +93,7 @@ class StorageNode:
         member = self.membership.storage_nodes.get(self.member_id)
         state = "no_quorum" if not self.is_ready else "disk_full" if self.log.is_full else "ready"
         url = (member and member.url) or ""
-        return StorageNodeHealth(self.member_id, url, state, len(self.log), self.log.get_free_bytes())
+        return StorageNodeHealth(self.member_id, url, state, len(self.log), self.log.free_bytes)
 
     def create_application(self) -> web.Application:
         access = AccessControl(
@@ -105,7 +105,6 @@ class StorageNode:
         )
         member_api = MemberApi(
             layout=self._layout,
-            verifier=self._client.verifier,
             submissions=self.submissions,
             scatter=self.scatter,
             uploads=self.uploads,
@@ -123,7 +122,7 @@ class StorageNode:
         loops = [
             run_periodically(self._follow_store, _ROSTER_POLL_SECONDS / 10),
             run_periodically(self.scatter.probe_nodes, _MAINTENANCE_INTERVAL),
-            run_periodically(self._discard_expired, _MAINTENANCE_INTERVAL),
+            run_periodically(self._maintain_resources, _MAINTENANCE_INTERVAL),
             run_periodically(trim_heap, TRIM_INTERVAL),
             run_periodically(ExpiryMonitor(self.config.credentials).log_expiry, _EXPIRY_INTERVAL),
         ]
@@ -146,8 +145,9 @@ class StorageNode:
             self.membership.adopt_roster(encode_object(signed))
         self._head_version, self._poll_time = head.head.version, time.monotonic()
 
-    async def _discard_expired(self) -> None:
+    async def _maintain_resources(self) -> None:
         self.uploads.discard_expired()
+        self.log.measure_free_space()
         await self.sessions.end_idle_sessions()
 
 

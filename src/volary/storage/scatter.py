@@ -59,12 +59,15 @@ class Scatter:
         due_ids = [node_id for node_id, probe_time in self._probe_times.items() if probe_time <= time.monotonic()]
         await asyncio.gather(*map(probe_node, due_ids))
 
-    async def store_bundle(self, update_id: str, bundle: Bundle) -> None:
-        """A failed or slow node is replaced for each of its slices, and its write still counts if it ends."""
+    async def store_bundle(self, update_id: str, bundle: Bundle) -> float:
+        """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
+
+        Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault.
+        """
         sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
         writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
         failed_ids: set[str] = set()
-        start_time, slow_time = time.monotonic(), math.inf
+        start_time, slow_time, typical_seconds = time.monotonic(), math.inf, 0.0
         while select_covered(stored_masks.values(), COPY_COUNT) != get_full_mask(self._layout):
             for node_id, mask in self._assign_slices(failed_ids).items():
                 if added_mask := mask & ~sent_masks[node_id]:
@@ -88,6 +91,8 @@ class Scatter:
                 start_time, slow_time = now, math.inf
             elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
+                typical_seconds = typical_seconds or now - start_time
+        return typical_seconds
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
         """Slow nodes are used if the others are too few."""

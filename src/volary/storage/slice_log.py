@@ -56,6 +56,7 @@ class SliceLog:
         self._min_free_bytes = min_free_bytes
         self._layout = layout
         self._records = PayloadLog(directory, verify_record=self._verify_record)
+        self.measure_free_space()
         self.log_id = secrets.token_hex(16)
         self.cursor = 0
         self.changed = Notifier()
@@ -93,12 +94,12 @@ class SliceLog:
             masks[update_id] = entry.mask
         return masks
 
-    def get_free_bytes(self) -> int:
-        return shutil.disk_usage(self._records.directory).free
+    def measure_free_space(self) -> None:
+        self.free_bytes = shutil.disk_usage(self._records.directory).free
 
     @property
     def is_full(self) -> bool:
-        return self.get_free_bytes() < self._min_free_bytes
+        return self.free_bytes < self._min_free_bytes
 
     def enqueue_write(self, update_id: str, bundle: Bundle) -> asyncio.Future[bool]:
         """`bundle` is verified. The future tells whether it was fsynced."""
@@ -107,7 +108,7 @@ class SliceLog:
     async def store_bundles(self, bundles: Iterable[tuple[str, Bundle]]) -> None:
         """`bundles` are verified, and paired with their update IDs. Return once they are fsynced."""
         if self.is_full or not all(await asyncio.gather(*map(self._writes.enqueue, bundles))):
-            raise RefusalError(Reason.DISK_FULL, f"cannot write slices; {self.get_free_bytes()} bytes are free")
+            raise RefusalError(Reason.DISK_FULL, f"cannot write slices; {self.free_bytes} bytes are free")
 
     async def read_bundles(self, masks: Sequence[tuple[str, int]]) -> list[Bundle | None]:
         """`masks` pairs update IDs with slices. Return the intact ones of each update, or None if there is none."""

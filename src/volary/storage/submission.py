@@ -14,10 +14,10 @@ from volary.codec.layout import Layout
 from volary.codec.sparse import validate_payload
 from volary.concurrency import Batcher, cancel_tasks, retrieve_exception
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Signed
 from volary.protocol.storage import MAX_BATCH_SIZE, Bundle, Registration, RegistrationResult
-from volary.protocol.update import compute_slice_root
+from volary.protocol.update import compute_slice_root, compute_update_id
 from volary.retry import retry_operation
 from volary.storage.admission import UploadPacer
 from volary.storage.scatter import Scatter
@@ -59,7 +59,7 @@ class StorageSubmissions:
     async def submit_update(
         self, update_id: str, admission: Registration, receive_payload: Callable[[], Awaitable[bytes]]
     ) -> Signed:
-        """Return the acknowledgement. The caller has verified that the trainer has signed `admission.header`."""
+        """Return the acknowledgement. The caller has verified that `update_id` is that of `admission.header`."""
         trainer = admission.header.trainer
         if (task := self._find_save(update_id, trainer)) is None:
             if acknowledgement := await self._admit_upload(update_id, admission):
@@ -116,15 +116,18 @@ class StorageSubmissions:
         return acknowledgement
 
     async def _scatter_bundle(self, update_id: str, bundle: Bundle, size: int) -> None:
-        start_time, stored_size = time.monotonic(), 0
         try:
-            await self._scatter.store_bundle(update_id, bundle)
-            stored_size = size
-        finally:
-            self.pacer.record_scatter(time.monotonic() - start_time, stored_size)
+            self.pacer.record_scatter(await self._scatter.store_bundle(update_id, bundle), size)
+        except asyncio.CancelledError:
+            self.pacer.record_scatter(SAVE_TIMEOUT_SECONDS, 0)
+            raise
 
     def _validate_and_split(self, admission: Registration, payload: bytes) -> Bundle:
         header = admission.header
+        try:  # A lying replica may have admitted it, and every holder would then seem to fail.
+            self._client.verifier.verify_update(compute_update_id(header), header.trainer, admission.signature)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
         if compute_hash(payload) != header.payload_hash:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have payload_hash {header.payload_hash}")
         validate_payload(self._layout, payload)

@@ -27,8 +27,8 @@ STALL_SECONDS = 3.0
 CALL_TIMEOUT_SECONDS = 60.0
 """Ends a response that trickles."""
 
-_PUSH_CONCURRENCY = 2
-"""Low, so that bundles form batches and each connection stays past TCP's slow start."""
+_PUSH_CONCURRENCY = 1
+"""Bundles then form batches, and the connection stays past TCP's slow start."""
 _MAX_PUSH_BYTES = 4 * 2**20
 
 
