@@ -1,7 +1,8 @@
 """`volary storage`."""
 
+import sys
+
 import typer
-from threadpoolctl import threadpool_limits
 
 from volary.cli.service import run_until_signal, tune_collector
 from volary.cli.store import ConfigArgument
@@ -20,5 +21,6 @@ def register_commands(app: typer.Typer) -> None:
 def run_node(config_path: ConfigArgument) -> None:
     """Run a storage node until SIGTERM or Ctrl-C. It needs no initialization, and may start with an empty disk."""
     config = load_node_config(config_path, StorageConfig, Role.STORAGE)
-    threadpool_limits(1)
+    # The event loop gives up the interpreter lock for every TLS record, and would then wait 5 ms for a thread.
+    sys.setswitchinterval(0.0005)
     run_until_signal(lambda: run_storage_node(config, tune_collector))

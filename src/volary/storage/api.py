@@ -142,7 +142,7 @@ class SliceApi:
     async def _store_bundles(self, request: web.Request, caller: Identity) -> web.Response:
         bundles = await read_object(request, list[Bundle], _MAX_BODY_BYTES)
         try:
-            update_ids = await asyncio.to_thread(lambda: list(map(self.calls.verify_bundle, bundles)))
+            update_ids = list(map(self.calls.verify_bundle, bundles))
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
         await self.log.store_bundles(zip(update_ids, bundles, strict=True))

@@ -62,12 +62,14 @@ class Scatter:
     async def store_bundle(self, update_id: str, bundle: Bundle) -> float:
         """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
 
-        Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault.
+        Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault. If
+        the replacements were slow too, return the time beyond MIN_SLOW_SECONDS.
         """
         sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
         writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
         failed_ids: set[str] = set()
-        start_time, slow_time, typical_seconds = time.monotonic(), math.inf, 0.0
+        first_time = start_time = time.monotonic()
+        slow_time, typical_seconds = math.inf, 0.0
         while select_covered(stored_masks.values(), COPY_COUNT) != get_full_mask(self._layout):
             for node_id, mask in self._assign_slices(failed_ids).items():
                 if added_mask := mask & ~sent_masks[node_id]:
@@ -92,7 +94,9 @@ class Scatter:
             elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
                 typical_seconds = typical_seconds or now - start_time
-        return typical_seconds
+        for write in writes:
+            write.cancel()
+        return max(typical_seconds, time.monotonic() - first_time - MIN_SLOW_SECONDS)
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
         """Slow nodes are used if the others are too few."""

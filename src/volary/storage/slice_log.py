@@ -14,15 +14,19 @@ import struct
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeAlias
 
 from volary.codec.layout import Layout
 from volary.concurrency import Batcher, Notifier
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.storage import Bundle
-from volary.store.blobs.payload_log import Location, PayloadLog
+from volary.store.blobs.payload_log import Location, PayloadLog, read_envelope_into
 from volary.store.shards.bundles import get_bundle_mask, merge_bundles, select_pieces, verify_pieces
 from volary.store.shards.calls import count_bundle_bytes
+
+Records: TypeAlias = list[tuple[str, Location]]
+"""Each with its name."""
 
 _KEY = struct.Struct("<32sI")
 """A record starts with its update ID and its mask, and is named by their hash. The encoded bundle follows."""
@@ -37,6 +41,25 @@ def _encode_key(update_id: str, mask: int) -> bytes:
 
 def _get_record_name(update_id: str, mask: int) -> str:
     return compute_hash(_encode_key(update_id, mask))
+
+
+def _decode_record(record: Buffer) -> Bundle:
+    return decode_object(memoryview(record)[_KEY.size :], Bundle)
+
+
+def _verify_record(layout: Layout, name: str, record: Buffer) -> None:
+    bundle = _decode_record(record)
+    if _get_record_name(verify_pieces(layout, bundle), get_bundle_mask(layout, bundle)) != name:
+        raise IntegrityError(f"record {name} holds other slices than its name states")
+
+
+def read_records(directory: Path, layout: Layout, records: Records, mask: int) -> Bundle | None:
+    """For another process. Return the intact slices in `mask` of one update's `records`."""
+    bundles, verify_record = [], functools.partial(_verify_record, layout)
+    for name, location in records:
+        if read_envelope_into(directory, name, location, data := bytearray(location.size), verify_record=verify_record):
+            bundles.append(_decode_record(data))
+    return select_pieces(merge_bundles(bundles), mask) if bundles else None
 
 
 @dataclass(slots=True)
@@ -55,7 +78,8 @@ class SliceLog:
         """Blocks while it scans `directory`."""
         self._min_free_bytes = min_free_bytes
         self._layout = layout
-        self._records = PayloadLog(directory, verify_record=self._verify_record)
+        self._records = PayloadLog(directory, verify_record=functools.partial(_verify_record, layout))
+        self.directory = directory
         self.measure_free_space()
         self.log_id = secrets.token_hex(16)
         self.cursor = 0
@@ -95,7 +119,7 @@ class SliceLog:
         return masks
 
     def measure_free_space(self) -> None:
-        self.free_bytes = shutil.disk_usage(self._records.directory).free
+        self.free_bytes = shutil.disk_usage(self.directory).free
 
     @property
     def is_full(self) -> bool:
@@ -116,7 +140,7 @@ class SliceLog:
 
         def read_update(request: tuple[str, int], held_masks: list[int]) -> Bundle | None:
             records = (self._records.read_envelope(_get_record_name(request[0], mask)) for mask in held_masks)
-            bundles = [decode_object(memoryview(record)[_KEY.size :], Bundle) for record in records if record]
+            bundles = [_decode_record(record) for record in records if record]
             return select_pieces(merge_bundles(bundles), request[1]) if bundles else None
 
         corrupt_count = self._records.corrupt_record_count
@@ -140,6 +164,10 @@ class SliceLog:
         if locations:
             await asyncio.to_thread(self._records.delete_records, locations)
 
+    def locate_records(self, update_id: str, mask: int) -> Records:
+        names = (_get_record_name(update_id, item) for item in self._list_record_masks(update_id, mask))
+        return [(name, location) for name in names if (location := self._records.find_location(name))]
+
     def _list_record_masks(self, update_id: str, mask: int) -> list[int]:
         entry = self._entries.get(update_id)
         return [record_mask for record_mask in entry.record_masks if record_mask & mask] if entry else []
@@ -155,24 +183,15 @@ class SliceLog:
 
     async def _write_batch(self, bundles: list[tuple[str, Bundle]]) -> list[bool]:
         masks = [(update_id, get_bundle_mask(self._layout, bundle)) for update_id, bundle in bundles]
-
-        def append_records() -> None:
-            keys = (_encode_key(*item) for item in masks)
-            records = [(key, encode_object(bundle)) for key, (_, bundle) in zip(keys, bundles, strict=True)]
-            self._records.append_envelopes([(compute_hash(key), key + data) for key, data in records])
-
+        keys = (_encode_key(*item) for item in masks)
+        records = [(compute_hash(key), key + encode_object(item[1])) for key, item in zip(keys, bundles, strict=True)]
         try:
             if self.is_full:
                 return [False] * len(bundles)
-            await asyncio.to_thread(append_records)
+            await asyncio.to_thread(self._records.append_envelopes, records)
         except OSError as error:
             logger.warning("cannot write slices", extra={"error": str(error)})
             return [False] * len(bundles)
         for update_id, mask in masks:
             self._record_change(update_id, [mask])
         return [True] * len(bundles)
-
-    def _verify_record(self, name: str, record: Buffer) -> None:
-        bundle = decode_object(memoryview(record)[_KEY.size :], Bundle)
-        if _get_record_name(verify_pieces(self._layout, bundle), get_bundle_mask(self._layout, bundle)) != name:
-            raise IntegrityError(f"record {name} holds other slices than its name states")

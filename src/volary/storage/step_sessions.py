@@ -6,37 +6,28 @@ slices. Replicas that name the same inputs share a session, so none can change w
 
 import asyncio
 import logging
-import queue
 import time
-from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 
-from volary.aggregation.kernels import Payload
-from volary.aggregation.step import run_step
-from volary.aggregator.worker import create_step_input
 from volary.codec.layout import Layout
-from volary.concurrency import Notifier, cancel_tasks, map_concurrently
-from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import Buffer, Hash, compute_hash, decode_object, encode_object
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.placement import list_slices
-from volary.protocol.storage import HOLD_SECONDS, MAX_BATCH_SIZE, Bundle, StepCall, StepContext, StepProgress
+from volary.concurrency import Notifier, cancel_tasks
+from volary.protocol.encoding import Hash, compute_hash, decode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.storage import HOLD_SECONDS, StepCall, StepProgress
 from volary.storage.slice_log import SliceLog
-from volary.store.shards.bundles import get_bundle_mask
+from volary.storage.step_process import StepChild, StepStart
 
 IDLE_SECONDS = 10.0
 """A session holds its slices in memory. A replica that comes back later has it computed again."""
+_MAX_IDLE_CHILD_COUNT = 3
 _MAX_SMALL_OUTPUT_BYTES = 16 * 1024
 
 logger = logging.getLogger(__name__)
 
 
 class _Session:
-    """Also the step's `Exchange`. Only `combine_partials` runs in the step's thread."""
-
     def __init__(self, mask: int) -> None:
         self.mask = mask
-        self.held_slices = list_slices(mask)
         self.input_hashes: list[str] = []
         self.output_hashes: list[list[str]] = []
         """Element `n` follows from the inputs up to `n`."""
@@ -45,9 +36,7 @@ class _Session:
         """By replica that uses the session."""
         self.error: str | None = None
         self.changed = Notifier()
-        self.inputs = queue.SimpleQueue[bytes | None]()
-        """None ends the step."""
-        self._loop = asyncio.get_running_loop()
+        self.inputs = asyncio.Queue[bytes]()
 
     def is_compatible(self, call: StepCall) -> bool:
         pairs = zip(self.input_hashes, call.input_hashes, strict=False)
@@ -59,21 +48,10 @@ class _Session:
                 if compute_hash(data) != call.input_hashes[index]:
                     raise RefusalError(Reason.BAD_REQUEST, f"input {index} does not have its hash")
                 self.input_hashes.append(call.input_hashes[index])
-                self.inputs.put(data)
+                self.inputs.put_nowait(data)
 
-    def take_input(self) -> bytes:
-        if (data := self.inputs.get()) is None:
-            raise UnavailableError("no replica uses the step any more")
-        return data
-
-    def combine_partials(
-        self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes] = b"".join
-    ) -> bytes:
-        outputs = [partials[index] for index in self.held_slices]
-        self._loop.call_soon_threadsafe(self._publish_outputs, list(map(compute_hash, outputs)), outputs)
-        return self.take_input()
-
-    def _publish_outputs(self, hashes: list[str], outputs: list[bytes]) -> None:
+    def publish_outputs(self, outputs: list[bytes]) -> None:
+        hashes = list(map(compute_hash, outputs))
         self.outputs.update(zip(hashes, outputs, strict=True))
         self.output_hashes.append(hashes)
         self.changed.notify_all()
@@ -84,10 +62,13 @@ class StepSessions:
         self._layout = layout
         self._log = log
         self._thread_count = thread_count
+        self._idle_children: list[StepChild] = []
         self._sessions: dict[_Session, asyncio.Task[None]] = {}
 
     async def close(self) -> None:
         await cancel_tasks(self._sessions.values())
+        for child in self._idle_children:
+            await child.close()
 
     async def end_idle_sessions(self) -> None:
         cutoff = time.monotonic() - IDLE_SECONDS
@@ -130,42 +111,31 @@ class StepSessions:
         return session
 
     async def _run_session(self, session: _Session) -> None:
-        # Not the default executor, whose threads it would occupy while it waits for inputs.
-        executor = ThreadPoolExecutor(1, "step")
         try:
-            await self._compute_rounds(session, executor)
-        except Exception as error:  # A replica chooses the inputs.
-            logger.warning("a step failed", extra={"error": repr(error)})
-            session.error = f"the step failed: {error!r}"
-            session.changed.notify_all()
-        finally:
-            session.inputs.put(None)
-            executor.shutdown(wait=False)
+            child = self._idle_children.pop() if self._idle_children else await StepChild.start()
+            try:
+                session.error = await self._compute_rounds(session, child)
+            finally:
+                if child.end_step() and len(self._idle_children) < _MAX_IDLE_CHILD_COUNT:
+                    self._idle_children.append(child)
+                else:
+                    await child.close()
+        except (asyncio.IncompleteReadError, OSError, RuntimeError, IntegrityError) as error:
+            session.error = repr(error)
+        logger.warning("a step failed", extra={"error": session.error})
+        session.changed.notify_all()
 
-    async def _compute_rounds(self, session: _Session, executor: ThreadPoolExecutor) -> None:
-        loop = asyncio.get_running_loop()
-        update_ids = decode_object(await loop.run_in_executor(executor, session.take_input), list[Hash])
-        bundles = dict(zip(update_ids, await self._read_bundles(update_ids, session.mask), strict=True))
-        headers = {name: bundle.header for name, bundle in bundles.items()}
-        partials = dict.fromkeys(session.held_slices, encode_object(list(headers.values())))
-        context = decode_object(await loop.run_in_executor(executor, session.combine_partials, partials), StepContext)
-
-        async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[Buffer]:
-            return [context.blobs[name] for name in names]
-
-        payloads: dict[str, Payload] = {
-            name: dict(bundle.pieces) if bundle.header.slice_root else bundle.pieces[0][1]
-            for name, bundle in bundles.items()
-        }
-        inputs = await create_step_input(context.buffer, headers, payloads, read_blobs)
-        await loop.run_in_executor(executor, lambda: run_step(inputs, self._thread_count, exchange=session))
-
-    async def _read_bundles(self, update_ids: list[str], mask: int) -> list[Bundle]:
-        masks = [(update_id, mask) for update_id in update_ids]
-        batches = [masks[start : start + MAX_BATCH_SIZE] for start in range(0, len(masks), MAX_BATCH_SIZE)]
-        results = await map_concurrently(self._log.read_bundles, batches, self._thread_count)
-        found = (bundle for batch in results for bundle in batch if bundle is not None)
-        bundles = [bundle for bundle in found if not mask & ~get_bundle_mask(self._layout, bundle)]
-        if len(bundles) < len(update_ids):
-            raise UnavailableError(f"the node lacks slices of {len(update_ids) - len(bundles)} updates")
-        return bundles
+    async def _compute_rounds(self, session: _Session, child: StepChild) -> str:
+        """Return why the step cannot continue. One that is complete waits for an input until it is cancelled."""
+        update_ids = decode_object(await session.inputs.get(), list[Hash])
+        records = [(update_id, self._log.locate_records(update_id, session.mask)) for update_id in update_ids]
+        start = StepStart(
+            str(self._log.directory), self._layout.tensor_shapes, self._thread_count, session.mask, records
+        )
+        result = await child.run_round(start)
+        while result.error is None:
+            session.publish_outputs(result.outputs)
+            result = await child.run_round(await session.inputs.get())
+        for update_id in result.missing_ids:  # A read in this process removes a damaged record from the inventory.
+            await self._log.read_bundles([(update_id, session.mask)])
+        return result.error

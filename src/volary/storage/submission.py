@@ -101,7 +101,7 @@ class StorageSubmissions:
         return task
 
     async def _save_update(self, update_id: str, admission: Registration, payload: bytes) -> Signed:
-        bundle = await asyncio.to_thread(self._validate_and_split, admission, payload)
+        bundle = self._validate_and_split(admission, payload)
         registration = Registration(admission.header, admission.signature, admission.payload_size, is_stored=True)
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):

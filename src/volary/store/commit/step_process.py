@@ -28,7 +28,7 @@ from volary.store.blobs.directory import BlobDirectory, read_blob_file
 from volary.store.blobs.payload_log import Location, read_envelope_into
 
 STEP_TIMEOUT = 120.0
-_LENGTH_SIZE = 4
+LENGTH_SIZE = 4
 _MIN_THREADED_READ_SIZE = 128 * 1024
 
 
@@ -49,9 +49,20 @@ class _MissingBlobsError(Exception):
     """`args` holds (kind, name) pairs."""
 
 
-def _encode_message(value: object) -> bytes:
+def encode_message(value: object) -> bytes:
     data = encode_object(value)
-    return len(data).to_bytes(_LENGTH_SIZE, "little") + data
+    return len(data).to_bytes(LENGTH_SIZE, "little") + data
+
+
+async def kill_process(process: asyncio.subprocess.Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    assert process.stdin is not None and process.stdout is not None
+    # Not `communicate`: under uvloop its write to the pipe of a dead child raises RuntimeError.
+    process.stdin.close()
+    with contextlib.suppress(OSError):
+        await process.stdout.read()
+    await process.wait()
 
 
 class StepProcess:
@@ -71,14 +82,7 @@ class StepProcess:
     async def close(self) -> None:
         process, self._process = self._process, None
         if process is not None:
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
-            assert process.stdin is not None and process.stdout is not None
-            # Not `communicate`: under uvloop its write to the pipe of a dead child raises RuntimeError.
-            process.stdin.close()
-            with contextlib.suppress(OSError):
-                await process.stdout.read()
-            await process.wait()
+            await kill_process(process)
 
     async def run_step(self, buffer: SealedBuffer) -> StepResponse:
         """Not reentrant."""
@@ -87,8 +91,8 @@ class StepProcess:
         assert process.stdin is not None and process.stdout is not None
         try:
             async with asyncio.timeout(STEP_TIMEOUT):
-                process.stdin.write(_encode_message(StepRequest(buffer, locations)))
-                length = int.from_bytes(await process.stdout.readexactly(_LENGTH_SIZE), "little")
+                process.stdin.write(encode_message(StepRequest(buffer, locations)))
+                length = int.from_bytes(await process.stdout.readexactly(LENGTH_SIZE), "little")
                 response = decode_object(await process.stdout.readexactly(length), StepResponse)
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
             await self.close()
@@ -134,9 +138,9 @@ def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepRes
 
 
 def _serve_steps(root: Path, thread_count: int) -> None:
-    while length := int.from_bytes(sys.stdin.buffer.read(_LENGTH_SIZE), "little"):
+    while length := int.from_bytes(sys.stdin.buffer.read(LENGTH_SIZE), "little"):
         request = decode_object(sys.stdin.buffer.read(length), StepRequest)
-        sys.stdout.buffer.write(_encode_message(_run_request(root, request, thread_count)))
+        sys.stdout.buffer.write(encode_message(_run_request(root, request, thread_count)))
         sys.stdout.buffer.flush()
 
 

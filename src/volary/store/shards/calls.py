@@ -42,7 +42,7 @@ class StorageCalls:
         self._membership = membership
         self._verifier = verifier
         self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=lambda: verifier.chain_id)
-        self._pushes: dict[str, Batcher[Bundle, bool]] = {}
+        self._pushes: dict[str, Batcher[list[Bundle], bool]] = {}
 
     async def close(self) -> None:
         for queue in self._pushes.values():
@@ -70,28 +70,31 @@ class StorageCalls:
         return update_id
 
     def push_bundle(self, node_id: str, bundle: Bundle) -> asyncio.Future[bool]:
-        """The future tells whether the node has fsynced `bundle`."""
+        """The future tells whether the node has fsynced `bundle`. Cancelling it saves a transfer that is queued."""
         if node_id not in self._pushes:
             self._pushes[node_id] = Batcher(
                 functools.partial(self._send_bundles, node_id),
                 concurrency=_PUSH_CONCURRENCY,
                 max_batch_size=_MAX_PUSH_BYTES,
-                get_size=count_bundle_bytes,
+                get_size=lambda push: sum(map(count_bundle_bytes, push)),
             )
-        return self._pushes[node_id].enqueue(bundle)
+        future = self._pushes[node_id].enqueue(push := [bundle])
+        future.add_done_callback(lambda _: push.clear())
+        return future
 
-    async def _send_bundles(self, node_id: str, bundles: list[Bundle]) -> list[bool]:
+    async def _send_bundles(self, node_id: str, pushes: list[list[Bundle]]) -> list[bool]:
+        bundles = [bundle for push in pushes for bundle in push]
         try:
-            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool)] * len(bundles)
+            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool)] * len(pushes)
         except UnavailableError:
-            return [False] * len(bundles)
+            return [False] * len(pushes)
 
     async def read_bundles(self, node_id: str, masks: Sequence[tuple[str, int]]) -> list[Bundle]:
         """`masks` pairs update IDs with slices. Return what the node holds of them."""
         response = await self.call_node(node_id, READS_PATH, masks, list[Bundle | None])
         bundles = [bundle for bundle in response if bundle is not None]
         try:
-            update_ids = await asyncio.to_thread(lambda: set(map(self.verify_bundle, bundles)))
+            update_ids = set(map(self.verify_bundle, bundles))
         except IntegrityError as error:
             raise UnavailableError(f"{node_id} sent an invalid bundle: {error}") from error
         if not update_ids <= dict(masks).keys():

@@ -50,16 +50,19 @@ class Rounds:
         self._slow_source_ids: set[str] = set()
         self._masks: dict[str, int] = defaultdict(int)
         """By node: the slices that it computes."""
+        self._round_seconds: list[float] = []
         self._failed_ids: set[str] = set()
         self._workers: list[asyncio.Task[None]] = []
         self._changed = Notifier()
 
     async def aclose(self) -> None:
+        logger.info("rounds ended", extra={"seconds": self._round_seconds})
         await cancel_tasks([*self._workers, *self._fetches])
 
     async def run_round(self, next_input: bytes) -> list[bytes]:
         """Return each slice's output for all inputs so far, or raise UnavailableError."""
         await cancel_tasks(self._fetches)
+        start_time = time.monotonic()
         self._inputs.append(next_input)
         self._input_hashes.append(compute_hash(next_input))
         self._votes, self._outputs, self._lag_start_times = defaultdict(dict), {}, {}
@@ -74,6 +77,7 @@ class Rounds:
                 self._request_outputs(missing)
             else:
                 self._exclude_dissenters(hashes)
+                self._round_seconds.append(round(time.monotonic() - start_time, 2))
                 return [self._outputs[hashes[index]] for index in self._slices]
             await self._changed.wait(HOLD_SECONDS)
 
