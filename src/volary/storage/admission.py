@@ -16,6 +16,7 @@ TARGET_SCATTER_SECONDS = 0.8
 MIN_BYTES_PER_SECOND = 100_000
 
 _BURST_SECONDS = 0.2
+_WINDOW_POLL_SECONDS = 0.02
 _PROPORTIONAL_GAIN = 0.2
 _INTEGRAL_GAIN_PER_SECOND = 0.035
 """Both act on the logarithm of the rate. Without the first, the rate and the queue oscillate (journal/sharding.md)."""
@@ -34,6 +35,8 @@ class UploadPacer:
         self._error = 0.0
         """By how much the last scatter was faster than TARGET_SCATTER_SECONDS, as a share of it."""
         self._get_time = get_time
+        self.scattering_bytes = 0
+        """It stops admissions at once when the nodes slow down, which the rate follows only after a scatter."""
         self._queue = asyncio.Lock()
         self._next_time = self._sample_time = get_time()
 
@@ -45,6 +48,9 @@ class UploadPacer:
         """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests."""
         try:
             async with asyncio.timeout(ADMISSION_HOLD_SECONDS), self._queue:
+                while self.scattering_bytes > max(size, self.bytes_per_second * TARGET_SCATTER_SECONDS):
+                    self._next_time = max(self._next_time, self._get_time() + _WINDOW_POLL_SECONDS)
+                    await asyncio.sleep(_WINDOW_POLL_SECONDS)
                 if (seconds := self._next_time - self._get_time()) > 0:
                     await asyncio.sleep(seconds)
                 self.reserve_bytes(size)

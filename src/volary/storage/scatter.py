@@ -19,7 +19,8 @@ from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import get_full_mask, select_pieces
 from volary.store.shards.calls import StorageCalls
 
-MIN_SLOW_SECONDS = 2.0
+MIN_SLOW_SECONDS = 3.0
+"""A replacement is expensive: the step has to copy the slices to their usual holder."""
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
 _SLOW_PENALTY_SECONDS = 5.0
@@ -62,8 +63,8 @@ class Scatter:
     async def store_bundle(self, update_id: str, bundle: Bundle) -> float:
         """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
 
-        Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault. If
-        the replacements were slow too, return the time beyond MIN_SLOW_SECONDS.
+        Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault. The
+        last two count from half of MIN_SLOW_SECONDS on, so that the uploads slow down before they are replaced.
         """
         sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
         writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
@@ -96,7 +97,7 @@ class Scatter:
                 typical_seconds = typical_seconds or now - start_time
         for write in writes:
             write.cancel()
-        return max(typical_seconds, time.monotonic() - first_time - MIN_SLOW_SECONDS)
+        return max(typical_seconds, time.monotonic() - first_time - MIN_SLOW_SECONDS / 2)
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
         """Slow nodes are used if the others are too few."""

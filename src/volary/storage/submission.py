@@ -116,11 +116,14 @@ class StorageSubmissions:
         return acknowledgement
 
     async def _scatter_bundle(self, update_id: str, bundle: Bundle, size: int) -> None:
+        self.pacer.scattering_bytes += size
         try:
             self.pacer.record_scatter(await self._scatter.store_bundle(update_id, bundle), size)
         except asyncio.CancelledError:
             self.pacer.record_scatter(SAVE_TIMEOUT_SECONDS, 0)
             raise
+        finally:
+            self.pacer.scattering_bytes -= size
 
     def _validate_and_split(self, admission: Registration, payload: bytes) -> Bundle:
         header = admission.header
