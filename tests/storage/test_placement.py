@@ -47,3 +47,9 @@ def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
     holdings.remove_node("liar")
     assert not holdings.is_durable("a")
     assert (holdings.change_times.keys(), holdings.is_corroborated("a")) == ({"a"}, True)
+
+
+@pytest.mark.parametrize("node_count", [12, 14, 16, 24])
+def test_two_failures_leave_few_slices_with_one_copy(node_count):
+    masks = assign_slices(32, create_nodes(node_count), create_nodes(node_count))
+    assert max((first & second).bit_count() for first, second in itertools.combinations(masks.values(), 2)) <= 3

@@ -35,17 +35,22 @@ def select_covered(masks: Iterable[int], copy_count: int) -> int:
 def assign_slices(slice_count: int, node_ids: frozenset[str], available_ids: frozenset[str]) -> Mapping[str, int]:
     """Give each slice to COPY_COUNT of the available nodes, or to all of them. A node without a slice is omitted.
 
-    Copies are dealt to the roster's nodes in turn. That of an unavailable node goes to the node with the fewest
-    slices, and no other copy moves.
+    A copy of an unavailable node goes to another, and no other copy moves. Each goes to the node with the fewest
+    slices. Of those, it prefers one that shares the fewest with the slice's other holders, so that two failures leave
+    few slices with one copy, and the copies for a repair come from many nodes.
     """
-    order = sorted(node_ids)
-    masks = dict.fromkeys(sorted(available_ids & node_ids), 0)
-    for copy_index in range(slice_count * COPY_COUNT if order else 0):
-        if (node_id := order[copy_index % len(order)]) in masks:
-            masks[node_id] |= 1 << copy_index // COPY_COUNT
-    for index in range(slice_count):
-        candidates = rank_candidates((key for key, mask in masks.items() if not mask >> index & 1), str(index))
-        missing_count = max(0, COPY_COUNT - (len(masks) - len(candidates)))
-        for node_id in sorted(candidates, key=lambda key: masks[key].bit_count())[:missing_count]:
-            masks[node_id] |= 1 << index
+    masks = dict.fromkeys(sorted(node_ids), 0)
+    _add_copies(slice_count, masks)
+    masks = {node_id: mask for node_id, mask in masks.items() if node_id in available_ids}
+    _add_copies(slice_count, masks)
     return {node_id: mask for node_id, mask in masks.items() if mask}
+
+
+def _add_copies(slice_count: int, masks: dict[str, int]) -> None:
+    def get_cost(node_id: str) -> tuple[int, int]:
+        return masks[node_id].bit_count(), sum((masks[node_id] & mask).bit_count() ** 2 for mask in holder_masks)
+
+    for index in range(slice_count):
+        while len(holder_masks := [mask for mask in masks.values() if mask >> index & 1]) < min(COPY_COUNT, len(masks)):
+            candidates = rank_candidates((key for key, mask in masks.items() if not mask >> index & 1), str(index))
+            masks[min(candidates, key=get_cost)] |= 1 << index

@@ -63,6 +63,11 @@ class StorageNodes:
         available_ids = self.inventories.select_nodes("ready").difference(excluded_ids)
         return assign_slices(get_slice_count(self.layout), frozenset(self._membership.storage_nodes), available_ids)
 
+    def get_usual_mask(self, node_id: str) -> int:
+        """Return the slices of `node_id` while every node is available."""
+        node_ids = frozenset(self._membership.storage_nodes)
+        return assign_slices(get_slice_count(self.layout), node_ids, node_ids).get(node_id, 0)
+
     def select_readable(self, update_ids: Collection[str]) -> set[str]:
         """Return the pending updates of which a replica needs no copy."""
         if not self.is_active:

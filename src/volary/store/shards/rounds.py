@@ -105,7 +105,10 @@ class Rounds:
     def _start_worker(self, node_id: str, mask: int) -> None:
         if added_mask := mask & ~self._masks[node_id]:
             self._masks[node_id] |= added_mask
-            self._workers.append(asyncio.create_task(self._run_worker(node_id, added_mask)))
+            # Slices that the node already holds must not wait for those that it has to copy.
+            usual_mask = added_mask & self._storage.get_usual_mask(node_id)
+            for part in filter(None, (usual_mask, added_mask & ~usual_mask)):
+                self._workers.append(asyncio.create_task(self._run_worker(node_id, part)))
 
     def _start_spare_workers(self, lagging_slices: list[int]) -> None:
         """A node may answer every call and never compute. The slow workers continue, since they may be catching up."""
