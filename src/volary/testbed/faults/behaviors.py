@@ -8,6 +8,7 @@ import runpy
 import signal
 import sys
 import time
+from collections import Counter
 from typing import Any
 from unittest import mock
 
@@ -17,6 +18,7 @@ from volary.aggregator.worker import compute_version
 from volary.client.relay_server import HOLD_SECONDS, RelayServer
 from volary.logs import configure_logging
 from volary.protocol.errors import Reason, RefusalError
+from volary.storage.step_process import StepChild
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT
 from volary.testbed.scenario.faults import Kind
 
@@ -35,6 +37,8 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
     match Kind(kind):
         case Kind.CLOCK_SKEW:
             _skew_clock(float(value))
+        case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP if "storage" in arguments:
+            _stop_in_storage_step()
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
             (_stop_in_first_step if "aggregate" in arguments else _stop_in_sliced_step)()
         case Kind.ALTERING_RELAY:
@@ -75,6 +79,21 @@ def _stop_in_sliced_step() -> None:
         return SlicedSketches.submit_cosines(*arguments)
 
     patch = mock.patch.object(SlicedSketches, "submit_cosines", stop_and_compare)
+    patch.start()
+
+
+def _stop_in_storage_step() -> None:
+    """The node has then answered for two rounds of a step, and has received the input of the third."""
+    run_round, round_counts = StepChild.run_round, Counter[StepChild]()
+
+    async def stop_and_run(child: StepChild, message: Any) -> Any:
+        round_counts[child] += 1
+        if round_counts[child] == 3:
+            patch.stop()
+            os.kill(os.getpid(), signal.SIGSTOP)
+        return await run_round(child, message)
+
+    patch = mock.patch.object(StepChild, "run_round", stop_and_run)
     patch.start()
 
 
