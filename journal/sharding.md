@@ -53,8 +53,9 @@ A node deletes an update after a majority of the replicas has released it. A rep
 so the majority that released and a majority that acknowledges share a replica that would refuse.
 
 ### Placement
-Copies are dealt to the sorted nodes in turn, and those of an unavailable node go to the node with the fewest slices. With the
-load generator's payloads at 50M parameters, the busiest of 4 to 14 nodes gets 1% to 4% more bytes than the mean. Rendezvous hashing would move
+Each copy goes to the node with the fewest slices, and among those to one that shares the fewest with the slice's other holders.
+Copies of an unavailable node move by the same rule, and no others do. At first they were dealt in turn, which balances as well,
+but neighbours then shared about five slices. Any two of 14 nodes now share at most two. Rendezvous hashing would move
 fewer slices when a node joins, but 96 copies are too few for it to balance 12 nodes. Only pending updates ever move. A
 trained reference model loads its slices less evenly than those payloads, and placement does not weigh that yet.
 
@@ -97,7 +98,35 @@ occupies 1 Gbps, while the target delay is the same, so few updates share a queu
 With 6 nodes at 1 Gbps, 50M parameters and 10 updates/s, two adjacent nodes died without a reset. The acknowledgement p99 of 5 s intervals rose from
 0.2 to 0.6 s to 2.7 s, was under 1.5 s after 10 s, and 0.7 s after 20 s. The step in progress took 6.7 s instead of 2.4 s.
 
-## The question for separate machines
+## Separate machines
 One machine gives the share of scaled links, but not the processor load at full size, nor real round trips on 20 links.
 Do 12 nodes at 1 Gbps and 60 ms merge 250 updates/s from 5,000 trainers while two others fail, and do 12 carry 1.7 times
 as much as 6? That needs 5 replicas, 14 storage nodes, and enough generators for 5,000 clients.
+
+Each had 8 virtual cores, which lost 12% to 62% of their busy time to other tenants. Tunnels on the same cores carried the traffic,
+at 1 Gbps and 60 ms. Every row is one run, and includes the changes above it. Rates are acknowledgements a second, in intervals of 5 s.
+
+| Nodes, offered | Change | Result | What it showed |
+|---|---|---|---|
+| 14, 250 | | One version in 75 s, with a step of 41 s | A client moved on after 5 s at a busy node, so each node had 3,900 connections and spent its time on handshakes |
+| 14, 250 | Clients stay 30 to 60 s; one push in flight per node; verification in a thread | 0 to 177; steps of 19 to 39 s | During a step, the loop waited for the interpreter lock in 65% of the samples. It gives the lock up for each TLS record |
+| 14, 250 | The step in a child process; verification back on the loop | 0 to 212; steps of 17 to 26 s | The loop is now busy 90% of the time. Each node replaced others as slow about 30 times |
+| 14, 250 | Larger thresholds for `malloc`, not kept | 0 to 214; a step of 34 s | No gain. Copying replaced slices took 22 to 25 s of the step |
+| 12, 250 | At most 0.8 s of the rate in scatter at once; replacement after 3 s instead of 2 | 105 to 231, and **175 merged**; steps of 8 to 15 s | Overload levels off. No violation |
+| 14, 150, two neighbours cut off | | p99 3 to 5 s before and up to 25 s after; commit gap 50 s | One node had to send five slices of every update. No violation |
+| 14, 150, the worst pair cut off | Spread placement; held slices do not wait for copied ones | p99 up to 17 s; gap 42 s | Sessions expired while a round waited, and the step started again. No violation |
+| 6, 150 | | 47 to 112, and 71 on average | Too few versions for the report and its check |
+| 14, 150, the same pair cut off | Workers keep their sessions alive | 43 s between steps' ends, of which 28 s waited for copies | The report did not finish within 80 s, so this history is not checked |
+
+So the answer to the first question is no: 175 a second, with no node down. Twelve nodes carried 2.4 times as much as six,
+which is above the roofline's 1.87 because each node's share of the downloads halves too, and because the machines differ.
+
+I had expected the links to be the limit, and the third holder to hide a failure. It hides one. With two, the slices that both held have one copy,
+and the step waits while the repair competes with uploads for the same saturated loops.
+
+## Next
+1. Use several processes in a node, or at least one for downloads. Each commit's deltas took a loop from 40% to 95%.
+2. Copy the slices with one remaining holder first, and slow the uploads until they are copied.
+3. Weigh the slices by their bytes in the placement.
+4. Let aggregators read pieces from the nodes. Through a replica's link they cannot keep up above 110 updates a second.
+5. Parity, once the links are the limit.
