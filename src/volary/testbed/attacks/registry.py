@@ -12,6 +12,7 @@ from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
 from volary.testbed.attacks.norm_budget import NORM_BUDGET_ATTACKS
 from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
+from volary.testbed.attacks.pausing import PAUSING_SIGN_FLIP
 from volary.testbed.attacks.reports import FALSE_REPORTS
 from volary.testbed.attacks.shared_component import SHARED_COMPONENT_ATTACKS
 from volary.testbed.attacks.shrinking import WEIGHT_SHRINKING
@@ -31,6 +32,7 @@ ATTACKS = {
         *SHARED_COMPONENT_ATTACKS,
         *COVERT_ATTACKS,
         *DATA_ATTACKS,
+        PAUSING_SIGN_FLIP,
         WEIGHT_SHRINKING,
         FALSE_REPORTS,
     )

@@ -4,7 +4,8 @@ Descent of a loss ends, so an honest trainer is opposed or followed only for a w
 not end, and its harm accumulates at any strength that the other tests tolerate.
 
 Invariant: the weight falls geometrically while a trainer's mean opposition or alignment stays above its tolerance, and
-takes RECOVERY_ROUNDS to grow by the factor e. A pause therefore gains an attacker less than it costs.
+takes RECOVERY_ROUNDS to grow by the factor e. Pauses can keep the mean below the tolerance
+(journal/independent-search-anchoring.md).
 """
 
 import numpy as np

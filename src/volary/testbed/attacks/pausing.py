@@ -1,0 +1,18 @@
+"""Sign flipping that pauses to erase the persistence limit's evidence (journal/independent-search-anchoring.md).
+
+An honest update can remove twice the evidence that a poisoned one adds, so short pauses keep most of the weight.
+"""
+
+from volary.testbed.attacks.interface import Attack
+from volary.testbed.attacks.standard import flip_sign
+
+PERIOD_COUNT = 20
+"""In a run. With 120 rounds, the attackers are honest in every sixth."""
+ACTIVE_SHARE = 5 / 6
+
+
+def is_outside_pause(progress: float) -> bool:
+    return progress * PERIOD_COUNT % 1 < ACTIVE_SHARE
+
+
+PAUSING_SIGN_FLIP = Attack("pausing_sign_flip", flip_sign, 10.0, schedule=is_outside_pause, needs_context=False)
