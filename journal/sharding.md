@@ -116,7 +116,7 @@ at 1 Gbps and 60 ms. Every row is one run, and includes the changes above it. Ra
 | 14, 150, two neighbours cut off | | p99 3 to 5 s before and up to 25 s after; commit gap 50 s | One node had to send five slices of every update. No violation |
 | 14, 150, the worst pair cut off | Spread placement; held slices do not wait for copied ones | p99 up to 17 s; gap 42 s | Sessions expired while a round waited, and the step started again. No violation |
 | 6, 150 | | 47 to 112, and 71 on average | Too few versions for the report and its check |
-| 14, 150, the same pair cut off | Workers keep their sessions alive | 43 s between steps' ends, of which 28 s waited for copies | The report did not finish within 80 s, so this history is not checked |
+| 14, 150, the same pair cut off | Workers keep their sessions alive | 43 s between steps' ends, of which 28 s waited for copies | The report did not finish within 80 s, so this history is not checked. In this run, clients again left a busy node after 5 s, which guarded against one that lies. They now stay 15 to 25 s, which is not measured |
 
 So the answer to the first question is no: 175 a second, with no node down. Twelve nodes carried 2.4 times as much as six,
 which is above the roofline's 1.87 because each node's share of the downloads halves too, and because the machines differ.

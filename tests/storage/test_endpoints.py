@@ -53,3 +53,18 @@ async def test_a_call_moves_to_the_replicas_if_the_nodes_are_revoked_during_it()
 
     endpoints = create_endpoints()
     assert await endpoints.call_any(attempt, 3600, int) is None
+
+
+@pytest.mark.parametrize(("busy_seconds", "expected_count"), [(3600.0, 1), (0.0, 2)])
+async def test_a_client_leaves_a_busy_node_only_after_a_while(monkeypatch, busy_seconds, expected_count):
+    monkeypatch.setattr("volary.client.storage_nodes._BUSY_SECONDS", busy_seconds)
+    endpoints, urls = create_endpoints(), set()
+
+    async def attempt(url, stall_timeout):
+        urls.add(url)
+        raise BUSY
+
+    for _ in range(2):
+        with pytest.raises(UnavailableError):
+            await endpoints.call_any(attempt, 0, int)
+    assert len(urls) == expected_count

@@ -164,6 +164,7 @@ async def test_malformed_pieces_of_a_node_and_a_trainer_are_rejected_as_an_audit
 
 async def test_a_node_that_claims_overload_does_not_keep_a_trainer_from_the_replicas(tmp_path, monkeypatch):
     monkeypatch.setattr("volary.client.storage_nodes._TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr("volary.client.storage_nodes._BUSY_SECONDS", 1.0)
 
     async def claim_overload(*_):
         raise RefusalError(Reason.RATE_LIMITED, "false")

@@ -5,6 +5,7 @@ only sends the client to the replicas.
 """
 
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -19,7 +20,7 @@ from volary.retry import add_jitter
 T = TypeVar("T")
 
 _TIMEOUT_SECONDS = 5.0
-_BUSY_SECONDS = 60.0
+_BUSY_SECONDS = 20.0
 """A client stays at a busy node for half to all of this. Under overload, moving only costs the next one a handshake."""
 _MIN_BYPASS_SECONDS = 20.0
 _MAX_BYPASS_SECONDS = 1800.0
@@ -33,8 +34,10 @@ class StorageEndpoints:
         self.fingerprints: frozenset[str] = frozenset()
         self.nodes = ReplicaSet(())
         self._bypass_seconds = self._bypass_end = 0.0
+        self._skip_time = math.inf
+        """From then on, a node that is still busy is skipped once."""
         self._skipped_urls: frozenset[str] = frozenset()
-        """The node that was busy throughout the last pass. It may lie, so the next pass asks only the others."""
+        """The node that has stayed busy. It may lie, so the next pass asks only the others."""
 
     @property
     def is_listed(self) -> bool:
@@ -61,7 +64,7 @@ class StorageEndpoints:
 
         Busy nodes raise UnavailableError after `timeout`, since the replicas have even less capacity.
         """
-        start_time, busy_seconds, busy_urls = time.monotonic(), add_jitter(_BUSY_SECONDS), set[str]()
+        start_time, busy_urls = time.monotonic(), set[str]()
 
         async def call_node(url: str, stall_timeout: float) -> T:
             if url in self._skipped_urls:
@@ -75,23 +78,33 @@ class StorageEndpoints:
 
         while self.is_used:
             busy_urls.clear()
-            rotation = int((time.monotonic() - start_time) / busy_seconds)
             try:
                 result = await self.nodes.call_any(
-                    call_node, min(timeout, _TIMEOUT_SECONDS), get_progress, bool(send_padding), rotation, send_padding
+                    call_node,
+                    min(timeout, _TIMEOUT_SECONDS),
+                    get_progress,
+                    bool(send_padding),
+                    send_padding=send_padding,
                 )
             except (RefusalError, IntegrityError):
                 break
             except UnavailableError as error:
-                self._skipped_urls = frozenset(busy_urls if len(busy_urls) == 1 else ())
+                self._record_busy_nodes(busy_urls)
                 if not busy_urls:
                     self._start_bypass(error)
                 elif time.monotonic() - start_time >= timeout:
                     raise
             else:
-                self._bypass_seconds, self._skipped_urls = 0.0, frozenset()
+                self._bypass_seconds, self._skipped_urls, self._skip_time = 0.0, frozenset(), math.inf
                 return result
         return None
+
+    def _record_busy_nodes(self, busy_urls: set[str]) -> None:
+        self._skip_time = min(self._skip_time, time.monotonic() + add_jitter(_BUSY_SECONDS)) if busy_urls else math.inf
+        is_due = len(busy_urls) == 1 and time.monotonic() >= self._skip_time
+        self._skipped_urls = frozenset(busy_urls if is_due else ())
+        if is_due:
+            self._skip_time = math.inf
 
     def _start_bypass(self, error: UnavailableError) -> None:
         if time.monotonic() >= self._bypass_end:
