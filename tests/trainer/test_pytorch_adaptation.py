@@ -107,7 +107,8 @@ def test_adapted_module_learns_its_own_pattern_and_keeps_the_foreign_one(shared_
     assert measure_auprc(adapted, own) > measure_auprc(shared_module, own) + 0.2
     assert measure_auprc(adapted, foreign) > 0.6
     with torch.no_grad():
-        assert torch.equal(adapted.shared(*own[0]), shared_module(*own[0]))
+        # A file holds the logarithm of a running variance, which rounds.
+        torch.testing.assert_close(adapted.shared(*own[0]), shared_module(*own[0]))
     assert adapted(*(part[:1] for part in own[0])).item() == pytest.approx(adapted(*own[0])[0].item(), abs=1e-4)
 
 
