@@ -71,3 +71,38 @@ With it, and alone on 32 cores, 100 updates/s offered gave **74, 85 and 60** mer
 The event loop was 85% to 90% busy with about 90 MB/s of payloads, which none of these changes addresses.
 
 A rolling upgrade from 0.7.0 with old trainers (`python -m benchmarks.upgrade`, phases of 35 s, a busy machine) lost nothing. Its longest gap between seals was 13 s.
+
+## Timeline of a commit at 50M parameters
+Real processes with 100 updates/s offered, as in [the manual](../docs/performance.md#store-step-and-sdk-at-50m-parameters). Three runs of each release alternated on one
+32-core virtual machine whose host had other tenants. Temporary log lines marked the stages. Times are medians over versions 2 to 7 of each run, at the replica that committed.
+
+| | 0.7.0 | This release |
+|---|---|---|
+| Merged updates/s | 89, 96, 78 | 75, 78, 77 |
+| Acknowledgement p50; p99, s | 1.6 to 4.0; 6 to 16 | 3.3 to 4.9; 8 to 14 |
+| Seal to the end of its own step, s | 3.3 | 3.2 |
+| Wait for the quorum's signatures, s | None | **1.4** (0.8 to 3.5) |
+| Replication of the result and the ledger write, s | 1.0 | 1.0 |
+| Seal to commit, s | 4.5 | 5.9 |
+| Cores of the step process, per replica | 0.5 to 0.9 | 0.8 to 0.9 |
+
+The gap is 13%, and not the 30% that runs on different machines suggested. On another machine, one run of each gave 60 for 0.7.0 and 74 for this release.
+
+**The added time is a serial stage: the wait for the third signer.** That signer is often late because it lacks payloads. A replica that lacked 1 to 45 of about 500
+took up to 5.7 s to fetch them before its step. A spare signer starts after 3 s and needs 2.5 s more. Even after the third step has ended, the certificate takes about another 0.5 to 1 s.
+Shared cores are not the cause: a run uses 11 of the 32 on average, and in 0.7.0 two to five replicas also computed most steps.
+
+That the stage lowers the rate is an inference. Each of the 1,200 trainers waits for its outcome, so the rate is 1,200 divided by the time from one submit to the next,
+which is about 15 s. A tenth of that is the wait for signatures.
+
+| Experiment | Merged updates/s | Conclusion |
+|---|---|---|
+| Spare signers and the next committer start after 15 s instead of 3 | 79 (one run) | No clear change |
+| Links of 2 Gbps | 109, 75, 84 | The first run suggested that the link is the cause, but the others did not repeat it. They ran while the virtual cores waited for the host's (62 and 297 s per pair of runs, against 2 s), so it is undecided |
+
+Both releases also waste bytes once acknowledgements queue. This one received 101 to 104 MB/s per replica, although its updates amount to 83 to 87. In each run, 1,100 to 2,200 retries found that their
+replica lacked the payload, probably because it had refused the upload as `overloaded` after the body was sent. The rest is probably payloads that repair fetches while their pushes are still queued.
+The run at 109 updates/s had no refusal and no excess.
+
+Nothing was changed, since a gain of 10% is within the range of these runs. The next steps are to choose as signers the replicas that hold every payload, to start the result's replication
+while the signatures are outstanding, to admit an upload before its body is sent, and to send a step's missing payloads ahead of queued pushes. Measure them on separate machines.

@@ -43,6 +43,20 @@ The last row also restores the longer wait after a 429, and lets a poll report a
 the 30 s of the burst had 175, 222 and 247 acknowledgements/s, and the 10 s after it 212, 260 and 255. The first 10 s, before any delta is downloaded, had 345 to 385.
 Both loads exceed this candidate's capacity, so the runs do not establish a peak to compare with. That capacity is **under half of 0.7.0's** on these four cores.
 
+### A slow bank and two paused replicas
+An independent tester (a model) repeated [that experiment](bugs/paused-replicas-held-slow-bank.md) with the race, on five busy cores. Every version needs six trainers of 50M parameters
+behind one 2 Mbit/s link, and the two replicas with the most uploads are paused. Promise 5 allows 60 s.
+
+| Route | Pause after the commit, s | Pauses | Commit gap, s | Longest with probes |
+|---|---|---|---|---|
+| Direct | 16 | 10 | 34 to 48 | |
+| Direct | 24 | 10 | 22 to 40 | 48 |
+| CONNECT proxy | 2 | 6 | 26 to 35 | 29 |
+| CONNECT proxy | 16 | 6 | 39 to 45 | |
+| CONNECT proxy | 24 | 8 | 33 to **53** | 46 |
+
+The worst gap behind a proxy is 7 s longer than with probes. One run of `scenarios/overload.toml` kept every promise that it checks, with a longest gap of 24 s.
+
 ## Wrong guesses
 - I expected that never cancelling on a timeout would remove the loop. It made a worse one. A late call ran at all three replicas, and its winner closed two
   connections. No rule at the client can tell a paused replica from an overloaded one without a second connection, so the signal must come from the server.
