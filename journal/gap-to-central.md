@@ -66,7 +66,9 @@ With 1,200 trainers and 10% sign flippers, 80% took 128 s against 259 s for rele
 flattening and margins gave 80 to 105 s against 82 s: the first 16 rounds cannot be shortened by a constant. Only shorter rounds would help, and the store limits those to 125 updates a second.
 
 In the same runs the filter left slow trainers 86% to 89% of their weight on `issuers`, and 73% on `payments`, where the lowest was 9% (37% and 3% with the rate of 3). Before anchoring and the limit on persistent opposition,
-seed 930 of `issuers` had 100%. The cause was not traced then.
+seed 930 of `issuers` had 100%. With the shipped defaults, `payments` seed 940 leaves them 74% (lowest 21%), and 94% (67%) with the persistence limit disabled, at 97.5% and 97.8% of central. So that limit is most of the cause.
+
+**Wrong estimate:** that a roster without record counts costs `issuers` about 5%. Seed 940 ends at 83.8% instead of 94.1%, with equal weights as well as the short schedule.
 
 ## An initial rate of 3
 
@@ -82,4 +84,5 @@ annealing lengths of five sixths, which leaves the later rates about equal. 100 
 | Slow trainers' weight: mean (lowest) | 0.74 (0.21) | 0.58 (0.27) | 0.93 (0.58) | 0.84 (0.58) |
 
 Four real PyTorch trainers with equal data gained: after 20 versions, the recall in a channel that they had not seen was 0.821 instead of 0.794.
-**Not shipped:** on both realistic generators it is slower, and slow trainers lose more weight. Seed 940 was used for this decision, which left the defaults unchanged.
+**Not shipped:** on both realistic generators it is slower, and slow trainers lose more weight. Two attack tests with a limit of 2 points also fail: `label_flip` by the largest trainers
+costs 5.1 points instead of 1.7, and `false_positives` by the largest bank 2.3. Seed 940 was used for this decision, which left the defaults unchanged.
