@@ -30,8 +30,8 @@ One file per design decision: the problem, each option with its numbers, and wha
 ## Attacks and privacy
 
 - [Anchoring the rows that few banks read](anchoring.md)
-- [A majority computes the evaluation](certified-evaluation.md)
 - [The conflict penalty](conflict-penalty.md)
+- [An independent search against anchoring and the persistence limit](independent-search-anchoring.md)
 - [The persistence limit](persistence.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
@@ -51,6 +51,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 
 - [Commit protocol: an inbox and a seal instead of one compare-and-swap per update](commit-protocol.md)
 - [Quorum certificates: no single replica is trusted](quorum-certificates.md)
+- [A majority computes the evaluation](certified-evaluation.md)
 - [Start gate and supervision of etcd](start-gate.md)
 - [Backups and restores](restore.md)
 - [Readiness, deletion, deferral and rejoin](replica-durability.md)
