@@ -84,6 +84,7 @@ async def test_restore_to_an_archived_version_gives_up_the_later_segments(tmp_pa
         history = await age_store(cluster)
 
         async def has_expired():
+            await cluster.advance_head(1)  # Retention deletes a delta two commits after it has found it unreferenced.
             return 10 not in open_backup(await create_backup(cluster)).complete_versions
 
         await wait_until(has_expired)
