@@ -11,7 +11,7 @@ from volary.client.download import download_version
 from volary.codec.sparse import apply_delta
 from volary.operations.rollback import roll_back
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import RefusalError
+from volary.protocol.errors import RefusalError, UnavailableError
 from volary.store.config import RetentionConfig
 
 
@@ -55,10 +55,14 @@ class ModelCluster(Cluster):
 
         async def is_settled():
             for replica in self.replicas.values():
-                plan = await replica.archive.update_plan()
+                try:
+                    plan = await replica.archive.update_plan()
+                    missing_versions = await replica.archive.list_missing_versions(plan)
+                except UnavailableError:  # The manifests of archived versions are loading.
+                    return False
                 if (
                     plan.head_version != len(self.models) - 1
-                    or await replica.archive.list_missing_versions(plan)
+                    or missing_versions
                     or not replica.snapshots.by_version.keys() >= set(plan.list_snapshot_versions())
                     or replica.get_health().state != "ready"
                 ):
