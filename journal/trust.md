@@ -335,3 +335,19 @@ unchanged, since three runs do not settle that trade-off.
 With 6 banks, the least deviation keeps the consensus gate closed, and sign flippers keep their weight. Starting it at a tenth, and
 reaching the full value after 3.6 rounds, was tried on seeds 51 to 53. The flippers' weight went from 0.00, 1.00, 0.68 to 0.00, 0.04, 0.18
 on `clusters`, but only from 1.00 to 0.91, 0.44, 0.95 on `payments`, where one honest run also had a trainer suspended. Not adopted.
+
+## A signature that no hash covered
+A fault run ended with an aggregator's alarm for a correct version. That version was committed in the second in which the test bed flipped one
+bit per page on a replica's disk. The run's logs were lost, so the cause is inferred from the code, and each part is reproduced by `tests/store/test_update_signatures.py`.
+
+1. An update's ID does not cover its signature and certificate, about 500 bytes. A replica took a copy with a flipped bit there for intact, counted it as a holder and served it.
+2. The aggregator then downloaded the update again, once per replica, but through the failover policy. With one replica penalized and concurrent downloads
+   advancing the rotation, every attempt could reach the same replica. So one replica, faulty or dishonest, could raise an alarm.
+
+| Option | Cost | Decision |
+|---|---|---|
+| Verify the signature at every read | An ECDSA verification per read, and the log would need the roster | No |
+| A CRC of each whole record | A second pass over every payload, and a new format of a released file | No |
+| A CRC of the signature, in the envelope | 5 bytes. Readers of 0.7.0 skip the field | Yes |
+
+The aggregator now asks each replica by its address. It raises the alarm only if a majority hold the update without a valid signature, and otherwise leaves the version unverified.

@@ -4,25 +4,27 @@ from volary.client.store_client import StoreClient
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal
 from volary.protocol.encoding import decode_object
-from volary.protocol.errors import IntegrityError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.roster import decode_roster
 from volary.protocol.update import decode_envelope, read_envelope_signature
 
 
 class ForgedUpdateError(IntegrityError):
-    """No copy of an update has its trainer's signature."""
+    """A majority of the replicas hold an update without its trainer's signature, and no other one shows it."""
 
 
 async def verify_update_signature(client: StoreClient, seal: Seal, update_id: str, envelope: bytes) -> None:
-    """One replica can damage the signature in its own copy, so the others are asked before an update is forged."""
+    """A minority's copies prove nothing, so raise RefusalError `not_retained` if too few replicas have the update."""
     header, _ = decode_envelope(envelope)
     if read_envelope_signature(envelope) is None and not await _requires_signature(client, seal, header.base_version):
         return
-    for index in range(len(client.replicas.urls) + 1):
-        if _is_signed(
-            client, update_id, header.trainer, await client.get_blob(BlobKind.UPDATE, update_id) if index else envelope
-        ):
-            return
+    if _is_signed(client, update_id, header.trainer, envelope):
+        return
+    copies = await client.get_update_copies(update_id)
+    if any(_is_signed(client, update_id, header.trainer, copy) for copy in copies):
+        return
+    if len(copies) <= len(client.replicas.urls) // 2:
+        raise RefusalError(Reason.NOT_RETAINED, "no reachable replica has every update with its trainer's signature")
     raise ForgedUpdateError(f"update {update_id} has no valid signature of {header.trainer}")
 
 

@@ -371,6 +371,19 @@ class StoreClient:
         rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
         return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
 
+    async def get_update_copies(self, update_id: str) -> list[bytes]:
+        """Return the envelope from each replica that answers with it. Copies can differ in their signature."""
+
+        async def read_copy(url: str) -> bytes | None:
+            try:
+                data = await self._read_path(url, f"/v1/blobs/{BlobKind.UPDATE}/{update_id}")
+                verify_blob(BlobKind.UPDATE, update_id, data)
+            except (IntegrityError, RefusalError, UnavailableError):
+                return None
+            return data
+
+        return list(filter(None, await asyncio.gather(*map(read_copy, self.replicas.urls))))
+
     async def get_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
         path = f"/v1/snapshots/{version}?needs_quorum=true"

@@ -4,7 +4,14 @@ from enum import StrEnum
 
 from volary.protocol.encoding import Buffer, compute_hash
 from volary.protocol.errors import IntegrityError
-from volary.protocol.update import compute_slice_root, compute_update_id, decode_envelope, decode_pieces, hash_piece
+from volary.protocol.update import (
+    compute_slice_root,
+    compute_update_id,
+    decode_envelope,
+    decode_pieces,
+    hash_piece,
+    read_envelope_signature,
+)
 
 
 class BlobKind(StrEnum):
@@ -18,9 +25,10 @@ class BlobKind(StrEnum):
 
 
 def verify_blob(kind: BlobKind, name: str, data: Buffer) -> None:
-    """Raise IntegrityError unless `data` is the object that `name` identifies."""
+    """Raise IntegrityError unless `data` is the object that `name` identifies, with no damaged byte."""
     if kind is BlobKind.UPDATE:
         header, body = decode_envelope(data)
+        read_envelope_signature(data)
         if header.slice_root:
             is_intact = compute_slice_root(list(map(hash_piece, decode_pieces(body)))) == header.slice_root
         else:

@@ -1,5 +1,6 @@
 """Update identity, and the envelope in which replicas store an update under its ID."""
 
+import zlib
 from collections.abc import Sequence
 from typing import Annotated, TypeAlias
 
@@ -7,6 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, compute_hash, decode_object, encode_object
+from volary.protocol.errors import IntegrityError
 from volary.protocol.roster import Signature
 
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32})?\Z")]
@@ -40,9 +42,10 @@ class UpdateStatement(msgspec.Struct, frozen=True, tag=True):
 
 
 class _SignedHeader(UpdateHeader, frozen=True, array_like=True):
-    """The signature is not part of the ID. A reader of `UpdateHeader` skips it."""
+    """The ID does not cover the signature, so that has its own checksum. A reader of `UpdateHeader` skips both."""
 
     signature: Signature | None = None
+    signature_checksum: int | None = None
 
 
 class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -79,9 +82,17 @@ def compute_update_id(header: UpdateHeader) -> str:
     return compute_hash(_encode_header(header))
 
 
+def compute_signature_checksum(signature: Signature) -> int:
+    """Finds damage on a disk, without the cost of verifying the signature at every read."""
+    return zlib.crc32(signature.certificate + signature.signature)
+
+
 def encode_envelope(header: UpdateHeader, payload: Buffer, signature: Signature | None = None) -> bytes:
-    fields = msgspec.structs.astuple(header)
-    encoded_header = encode_object([*fields, signature]) if signature else _encode_header(header)
+    if signature is None:
+        encoded_header = _encode_header(header)
+    else:
+        fields = [*msgspec.structs.astuple(header), signature, compute_signature_checksum(signature)]
+        encoded_header = encode_object(fields)
     return b"".join((len(encoded_header).to_bytes(_LENGTH_SIZE, "little"), encoded_header, payload))
 
 
@@ -100,7 +111,11 @@ def decode_pieces(body: Buffer) -> list[memoryview]:
 
 
 def read_envelope_signature(envelope: Buffer) -> Signature | None:
-    return decode_object(_split_envelope(envelope)[0], _SignedHeader).signature
+    """Raise IntegrityError if the signature is damaged. It is not verified."""
+    header = decode_object(_split_envelope(envelope)[0], _SignedHeader)
+    if header.signature_checksum != (header.signature and compute_signature_checksum(header.signature)):
+        raise IntegrityError(f"the signature in an update of {header.trainer} does not match its checksum")
+    return header.signature
 
 
 def _split_envelope(envelope: Buffer) -> tuple[memoryview, memoryview]:
