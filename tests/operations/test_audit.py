@@ -176,11 +176,12 @@ def test_recomputation_covers_what_is_retained_and_readable(cluster, run_volary)
 
 
 @pytest.mark.parametrize(("fault", "count"), [("missing", 99), ("of another update", 99), ("missing", 1)])
-def test_update_without_its_trainers_signature_is_found_unless_a_copy_has_it(store, client, fault, count):
-    update_id, get_blob, served = client.record.merged[0].update_id, client.get_blob, []
+def test_update_without_its_trainers_signature_is_found_unless_a_copy_has_it(store, client, monkeypatch, fault, count):
+    (replica,) = store.replicas.values()
+    update_id, read_blob, served = client.record.merged[0].update_id, replica.blobs.read_blob, []
 
-    async def get_altered_blob(kind, name):
-        data = await get_blob(kind, name)
+    async def read_altered_blob(kind, name):
+        data = await read_blob(kind, name)
         if name != update_id or len(served) >= count:
             return data
         served.append(name)
@@ -189,6 +190,6 @@ def test_update_without_its_trainers_signature_is_found_unless_a_copy_has_it(sto
         signature = None if fault == "missing" else Signature(signed.certificate, signed.signature)
         return encode_envelope(header, payload, signature)
 
-    client.get_blob = get_altered_blob
+    monkeypatch.setattr(replica.blobs, "read_blob", read_altered_blob)
     assert find_codes(store, client, recomputed_versions=[HEAD_VERSION]) == ({"wrong_version"} if count > 1 else set())
     assert served
