@@ -45,6 +45,19 @@ Simulated: 1,500 log-normal columns with up to 90% zeros and 20% refunds, and ba
 Two moments cannot tell a frequency from a magnitude: a cashback that is paid in 3% of the sample and 40% of a bank's records is still refused. A file that changes its
 unit halfway is no longer refused. Statistics of the non-zero magnitudes would do better, but existing models lack them.
 
+## The magnitude without zeros
+New statistics therefore hold the geometric mean of the non-zero absolute values. A change of unit multiplies it exactly, and zeros and refunds do not move it. A column is refused beyond a factor
+of 12, if that is also 0.7 deviations of the bank's own logarithms and three standard errors. The rule was written once and not tuned. A median would refuse a bank with 60% transit fares.
+
+`benchmarks/range_check.py --seed 9520` is a new simulation of the same kind, with fewer zeros. Cells are mild / strong, as above.
+
+| Rule | Right unit | Times 100 | Divided by 100 |
+|---|---|---|---|
+| Two moments, which remains for statistics without a magnitude | 0% / 0.1% | 97% / 75% | 95% / 61% |
+| Magnitude | 0% / 0% | 100% / 99.7% | 100% / 99.7% |
+
+The simulated levels differ by at most 6, so these figures follow from the limit of 12: a bank whose amounts are a tenth of the sample's would pass in cents. The cashback is now accepted.
+
 ## Scope
 
 One day in cents among a year is under any share, so a file of 1,000 values is also judged alone. A partition by a feature is not,

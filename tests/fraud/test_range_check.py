@@ -1,5 +1,6 @@
 """A column in another unit is refused wherever records are read, and a bank that merely differs is not."""
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
@@ -38,8 +39,12 @@ def create_schema(sample):
     return add_statistics(schema, [encode_columns(schema, {"Amount": sample, "merchant": np.zeros(len(sample), int)})])
 
 
-def is_refused(sample, values):
+def is_refused(sample, values, has_magnitude=True):
+    """Models of release 0.7.0 have no magnitude."""
     schema = create_schema(sample)
+    if not has_magnitude:
+        statistics = {"Amount": msgspec.structs.replace(schema.statistics["Amount"], magnitude=None)}
+        schema = msgspec.structs.replace(schema, statistics=statistics)
     try:
         RangeCheck(schema, ()).check_sums(summarize_columns(schema, np.arcsinh(values)[:, None]))
     except InputError:
@@ -58,12 +63,29 @@ def write_amounts(path, amounts):
     return table.to_pylist()
 
 
+@pytest.mark.parametrize("has_magnitude", [False, True])
 @pytest.mark.parametrize("name", DISTRIBUTIONS)
-def test_factor_of_100_is_refused_and_factor_of_5_is_not(name):
+def test_factor_of_100_is_refused_and_factor_of_5_is_not(name, has_magnitude):
     sample, values = draw_values(name, seed=0), draw_values(name)
-    assert is_refused(sample, 100 * values)
-    assert not any(is_refused(sample, factor * values) for factor in (0.2, 1, 5))
-    assert name == "mostly zero" or is_refused(100 * sample, values)
+    assert is_refused(sample, 100 * values, has_magnitude)
+    assert not any(is_refused(sample, factor * values, has_magnitude) for factor in (0.2, 1, 5))
+    assert (name == "mostly zero" and not has_magnitude) or is_refused(100 * sample, values, has_magnitude)
+
+
+@pytest.mark.parametrize(
+    "has_magnitude",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="range-check.md"))],
+)
+def test_cents_are_refused_at_a_bank_with_lower_amounts_and_more_zeros(has_magnitude):
+    values = draw_values() / 5 * (np.arange(2000) % 5 < 4)
+    assert not is_refused(draw_values(seed=0), values, has_magnitude)
+    assert is_refused(draw_values(seed=0), 100 * values, has_magnitude)
+
+
+def test_rare_value_that_is_common_at_one_bank_is_accepted():
+    """Such as a cashback."""
+    indices = np.arange(2000) % 100
+    assert not is_refused(draw_values(seed=0) * (indices < 3), draw_values() * (indices < 40))
 
 
 @pytest.mark.parametrize(("common_value", "share"), [(0, 0.4), (2.4, 0.6), (5000, 0.4)])

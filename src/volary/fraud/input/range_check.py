@@ -1,6 +1,6 @@
 """Refusal of a numeric column that is far from the model's statistics, as amounts in cents are.
 
-A column is refused if it fits far better in another unit, or if nearly all of its values are distant: both two
+A column is refused if its non-zero values are in another unit, or if nearly all of its values are distant: both two
 deviations and a large factor from the mean. A bank whose flag, zero or small fare is merely more common is neither.
 See journal/range-check.md.
 """
@@ -17,15 +17,15 @@ from numpy.typing import NDArray
 
 from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, compress_numbers, normalize_column_name
-from volary.fraud.input.standardization import DEFAULT_STATISTICS
+from volary.fraud.input.standardization import DEFAULT_STATISTICS, compute_log_magnitudes
 from volary.protocol.errors import InputError
 
 if TYPE_CHECKING:  # `Scorer` needs no file reader.
     from volary.fraud.input.tabular import SourcedBatch
 
 ColumnSums: TypeAlias = NDArray[np.float64]
-"""Additive, by numeric column. The rows are the count of values that are not missing, the count of distant values, the
-sums of the compressed values for each of _UNIT_FACTORS, and the sums of their squares."""
+"""Additive, by numeric column. The rows are the counts of present, distant and non-zero values, the sums of the log
+magnitudes and of their squares, the sums of the compressed values for each of _UNIT_FACTORS, and of their squares."""
 
 MIN_VALUE_COUNT = 100
 _MIN_FILE_VALUE_COUNT = 1000
@@ -35,6 +35,10 @@ _MAX_SAMPLE_COUNT = 2048
 _DISTANT_FACTOR = 15
 _DISTANT_DEVIATIONS = 2
 _MAX_DISTANT_SHARE = 0.8
+_MAX_MAGNITUDE_FACTOR = 12
+"""Just above the geometric mean of 1 and 100, so that a factor of 10 passes."""
+_MIN_STANDARD_ERRORS = 3
+_MIN_NONZERO_COUNT = 5
 _UNIT_FACTORS = (1, 1 / 100, 1 / 1000, 100, 1000)
 _MIN_FIT_RATIO = 3
 _MIN_MISFIT = 1.0
@@ -57,20 +61,43 @@ def summarize_columns(schema: FeatureSchema, numeric: NDArray[np.float32]) -> Co
     with np.errstate(over="ignore"):
         numbers = np.multiply.outer(_UNIT_FACTORS, offsets + units * np.sinh(values))
     converted = np.nan_to_num(compress_numbers(numbers, offsets, units).astype(np.float64))
-    terms = np.concatenate([[~np.isnan(values), is_distant], converted, converted**2])
+    is_nonzero = np.isfinite(log_magnitudes := compute_log_magnitudes(values))
+    magnitude_terms = np.nan_to_num([log_magnitudes, log_magnitudes**2])
+    terms = np.concatenate([[~np.isnan(values), is_distant, is_nonzero], magnitude_terms, converted, converted**2])
     return np.asarray(weight * terms.sum(axis=1))
 
 
-def _describe_misfit(statistics: ColumnStatistics, sums: NDArray[np.float64]) -> str | None:
-    """`sums` is one column of ColumnSums. A misfit is the distance between two pairs of mean and deviation."""
-    means, squares = np.split(sums[2:] / sums[0], 2)
+def _compare_magnitudes(expected_magnitude: float, count: float, log_sum: float, square_sum: float) -> str | None:
+    """Zeros and signs do not affect the result, so refunds and card verifications cannot hide a unit."""
+    if count < _MIN_NONZERO_COUNT:
+        return None
+    shift = log_sum / count - math.log(expected_magnitude)
+    deviation = math.sqrt(max(0.0, square_sum / count - (log_sum / count) ** 2))
+    min_deviations = max(_MIN_MISFIT_DEVIATIONS, _MIN_STANDARD_ERRORS / math.sqrt(count - 1))
+    if abs(shift) <= max(math.log(_MAX_MAGNITUDE_FACTOR), min_deviations * deviation):
+        return None
+    return f"its non-zero values are {math.exp(min(abs(shift), 700)):.3g} times too {'large' if shift > 0 else 'small'}"
+
+
+def _compare_moments(statistics: ColumnStatistics, moments: NDArray[np.float64]) -> str | None:
+    """For statistics without a `magnitude`. A misfit is the distance between two pairs of mean and deviation."""
+    means, squares = np.split(moments, 2)
     misfits = np.hypot(means - statistics.mean, np.sqrt((squares - means**2).clip(0)) - statistics.deviation)
     is_unfit = misfits[0] > max(_MIN_MISFIT, _MIN_MISFIT_DEVIATIONS * statistics.deviation)
     if is_unfit and misfits.min() < min(misfits[0] / _MIN_FIT_RATIO, statistics.deviation):
         return f"its values would fit if they were multiplied by {_UNIT_FACTORS[misfits.argmin()]:g}"
-    if (distant_share := sums[1] / sums[0]) > _MAX_DISTANT_SHARE:
-        return f"{distant_share:.0%} of its values are far from the typical value"
     return None
+
+
+def _describe_misfit(statistics: ColumnStatistics, sums: NDArray[np.float64]) -> str | None:
+    """`sums` is one column of ColumnSums."""
+    if statistics.magnitude is None:
+        problem = _compare_moments(statistics, sums[5:] / sums[0])
+    else:
+        problem = _compare_magnitudes(statistics.magnitude, *sums[2:5])
+    if problem is None and (distant_share := sums[1] / sums[0]) > _MAX_DISTANT_SHARE:
+        return f"{distant_share:.0%} of its values are far from the typical value"
+    return problem
 
 
 class RangeCheck:

@@ -35,8 +35,12 @@ class ColumnStatistics(Section, frozen=True, kw_only=True):
 
     mean: float
     deviation: float
+    magnitude: float | None = None
+    """The geometric mean of |value - offset| / unit without its zeros. Only the range check reads it."""
 
     def __post_init__(self) -> None:
+        if self.magnitude is not None and not 0 < self.magnitude < np.inf:
+            raise ValueError("`magnitude` must be positive and finite")
         if not (abs(self.mean) < 1000 and 0 < self.deviation < 1000):
             raise ValueError("`mean` must be between -1000 and 1000, and `deviation` between 0 and 1000")
 

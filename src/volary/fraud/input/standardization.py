@@ -19,6 +19,14 @@ DEFAULT_STATISTICS = ColumnStatistics(mean=0.0, deviation=4.0)
 _SUFFICIENT_VALUE_COUNT = 20_000
 _MIN_VALUE_COUNT = 30
 """Statistics of fewer values would be unreliable, and could disclose a record."""
+_MIN_MAGNITUDE = 1e-9
+"""A smaller value is the rounding error of a zero."""
+
+
+def compute_log_magnitudes(compressed: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return log |sinh(compressed)|, which a change of unit shifts by a constant. NaN for zero or a missing value."""
+    magnitudes = np.where(np.abs(compressed) > _MIN_MAGNITUDE, np.abs(compressed), np.nan)
+    return np.asarray(magnitudes + np.log(-np.expm1(-2 * magnitudes) / 2))
 
 
 @dataclass
@@ -28,6 +36,8 @@ class _Moments:
     squared_deviation_sum: float = 0.0
     minimum: float = math.inf
     maximum: float = -math.inf
+    nonzero_count: int = 0
+    log_magnitude_sum: float = 0.0
 
     def add_values(self, column: NDArray[np.float32]) -> None:
         """Merge the values that are not missing, by the pairwise update of Chan, Golub and LeVeque."""
@@ -37,6 +47,14 @@ class _Moments:
             self.mean += difference * share
             self.count += count
             self.minimum, self.maximum = min(self.minimum, values.min()), max(self.maximum, values.max())
+            log_magnitudes = compute_log_magnitudes(values)
+            self.nonzero_count += int(np.isfinite(log_magnitudes).sum())
+            self.log_magnitude_sum += float(np.nansum(log_magnitudes))
+
+    def compute_magnitude(self) -> float | None:
+        if self.nonzero_count < _MIN_VALUE_COUNT:
+            return None
+        return float(f"{math.exp(self.log_magnitude_sum / self.nonzero_count):.2g}")
 
 
 def add_statistics(
@@ -56,7 +74,9 @@ def add_statistics(
             deviation = math.sqrt(moments.squared_deviation_sum / moments.count)
             digit_count = 1 - math.floor(math.log10(deviation))
             statistics[schema.numeric_columns[index]] = ColumnStatistics(
-                mean=round(moments.mean, digit_count), deviation=round(deviation, digit_count)
+                mean=round(moments.mean, digit_count),
+                deviation=round(deviation, digit_count),
+                magnitude=moments.compute_magnitude(),
             )
     return msgspec.structs.replace(schema, statistics=statistics or msgspec.UNSET)
 

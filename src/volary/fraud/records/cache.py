@@ -36,7 +36,7 @@ from volary.fraud.input.tabular import SourcedBatch, stream_file
 from volary.fraud.input.ten_digit_dates import DigitCounts
 from volary.protocol.errors import InputError
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _PART_BYTE_COUNT = 32 << 20
 _RESERVED_BYTE_COUNT = 64 << 20
 """Or a twentieth of a smaller disk. It stays free, since the trainer exits if it cannot save an update."""
