@@ -1,4 +1,6 @@
-"""Measure the store under generated load. Prints a JSON report, and exits non-zero if a promise was broken.
+"""Measure the store under generated load. Prints a JSON report, also after an overload or SIGTERM.
+
+It exits non-zero if a promise was broken, the history could not be checked, or the load ended early.
 
 On one machine:
 
@@ -16,22 +18,24 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import signal
 import sys
+import threading
 import time
 from pathlib import Path
-
-import uvloop
 
 from benchmarks.store_load.audit import audit_load
 from benchmarks.store_load.generator import generate_load
 from benchmarks.store_load.local import FIRST_PORT, run_locally
 from benchmarks.store_load.report import create_report
 from benchmarks.store_load.setup import Run, Storage, prepare_run
+from volary.event_loop import create_event_loop
 from volary.limits import raise_descriptor_limit
 from volary.testbed.launch.linux import join_network_namespace
 from volary.testbed.network import enter_private_network
 
 CONNECT_SECONDS = 8
+EXIT_SECONDS = 20
 
 
 def run_generator(options, shard, barrier, namespace_paths):
@@ -45,13 +49,21 @@ def run_generator(options, shard, barrier, namespace_paths):
     try:
         if namespace_paths is not None:
             join_network_namespace(namespace_paths[shard])
-        uvloop.run(generate_load(run, indices, options, history_path, wait_for_start))
+        with asyncio.Runner(loop_factory=create_event_loop) as runner:
+            runner.run(generate_load(run, indices, options, history_path, wait_for_start))
     except BaseException:
         barrier.abort()
         raise
 
 
+def interrupt_once(*_):
+    """`timeout` sends SIGTERM twice."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    raise KeyboardInterrupt
+
+
 def run_generators(options, observe_run=lambda start_time: None, namespace_paths=None):
+    """Return why the load did not end normally, or None. SIGINT and SIGTERM end it early."""
     context = multiprocessing.get_context("fork")
     barrier = context.Barrier(options.process_count + 1)
     first_shard = options.machine_index * options.process_count
@@ -62,12 +74,22 @@ def run_generators(options, observe_run=lambda start_time: None, namespace_paths
     ]
     for process in processes:
         process.start()
-    barrier.wait()
-    observe_run(time.time() + CONNECT_SECONDS)
-    for process in processes:
-        process.join()
-        if process.exitcode:
-            sys.exit(f"a generator process exited with code {process.exitcode}")
+    try:
+        signal.signal(signal.SIGTERM, interrupt_once)
+        barrier.wait()
+        start_time = options.start_time or time.time() + CONNECT_SECONDS
+        observe_run(start_time)
+        for process in processes:
+            process.join(max(0, start_time + options.duration + EXIT_SECONDS - time.time()))
+        exit_codes = [process.exitcode for process in processes]
+        return f"the generators' exit codes are {exit_codes}" if set(exit_codes) != {0} else None
+    except (KeyboardInterrupt, threading.BrokenBarrierError) as error:
+        return f"the load ended early: {error!r}"
+    finally:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        for process in processes:
+            process.kill()
+            process.join()
 
 
 def parse_arguments():
@@ -101,6 +123,8 @@ def parse_arguments():
     parser.add_argument("--machine-index", type=int, default=0, help="generate")
     parser.add_argument("--start-time", type=float, help="generate: Unix time, the same on every machine")
     parser.add_argument("--history-directory", type=Path, help="generate, audit, report: default DIRECTORY")
+    parser.add_argument("--payload-cache", type=Path, help="run, generate: a directory that later runs reuse")
+    parser.add_argument("--report-timeout", type=float, default=45, help="run, report: seconds to read the chain")
     return parser.parse_args()
 
 
@@ -114,7 +138,7 @@ def main():
             options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root, options.is_audited, storage
         )
     if options.action == "generate":
-        return run_generators(options)
+        return sys.exit(run_generators(options))
     if options.action == "audit":
         history_directory = options.history_directory or options.directory
         return asyncio.run(audit_load(Run(options.directory), history_directory, options.duration))
@@ -123,9 +147,9 @@ def main():
         report = run_locally(options, run_generators, create_report)
     else:
         history_paths = sorted((options.history_directory or options.directory).glob("history*.jsonl"))
-        report = asyncio.run(create_report(Run(options.directory), history_paths))
+        report = asyncio.run(create_report(Run(options.directory), history_paths, options.report_timeout))
     print(json.dumps(report))
-    return sys.exit(bool(report["violations"]))
+    return sys.exit(report["violations"] != {} or bool(report.get("generator_error")))
 
 
 main()

@@ -10,7 +10,7 @@ import re
 import time
 from collections import Counter
 
-from benchmarks.store_load.setup import TRAINERS_PER_BANK, create_payloads, get_trainer_id
+from benchmarks.store_load.setup import TRAINERS_PER_BANK, get_trainer_id, load_payloads
 from volary.client.download import CONCURRENT_FETCH_COUNT
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.client.transport import Transport
@@ -20,7 +20,7 @@ from volary.concurrency import cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import RefusalError, VolaryError
+from volary.protocol.errors import RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.testbed.checking.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
@@ -29,6 +29,10 @@ from volary.trainer.sender import LARGE_UPDATE_SIZE
 
 CLIENT_TIMEOUT = 120
 CONNECT_CONCURRENCY = 12
+FINAL_POLL_DELAY = 1.0
+"""Every machine has stopped submitting by then."""
+FINAL_POLL_TIMEOUT = 10.0
+FINAL_POLL_CONCURRENCY = 100
 LAG_INTERVAL = 0.05
 RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)
 
@@ -62,14 +66,29 @@ class Identity:
         except RefusalError as error:
             self._history.record_event(RefusalEvent(self.trainer, update_id, error.reason))
             self._finish_update()
+        except UnavailableError:  # The update stays unanswered, and the trainer waits for its outcome.
+            pass
         else:
             self._history.record_event(AckEvent(self.trainer, update_id))
+
+    async def record_pending_update(self):
+        """The report asks only about the other updates, which takes it several round trips for each."""
+        if self._update_id:
+            with contextlib.suppress(TimeoutError, VolaryError):
+                head = await asyncio.wait_for(self._client.poll_head(update_id=self._update_id), FINAL_POLL_TIMEOUT)
+                if (outcome := head.response.outcome) and outcome.state is UpdateState.PENDING:
+                    self._history.record_event(OutcomeEvent(self.trainer, outcome.update_id, outcome.state, None))
 
     def _finish_update(self):
         self._update_id = None
         self._on_idle(self)
 
     async def follow_head(self):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await self._poll_heads()
+
+    async def _poll_heads(self):
         """The first trainer of each bank also downloads every delta, as the bank's relay would."""
         is_starving, timeout, change_time = False, POLL_SECONDS, time.monotonic()
         while True:
@@ -93,10 +112,11 @@ class Identity:
             return len(received)
 
         await asyncio.sleep(start_time - time.time())
-        snapshot = await self._client.get_snapshot(self._version)
-        size = sum(await map_concurrently(download_chunk, snapshot.chunk_hashes, CONCURRENT_FETCH_COUNT))
-        with path.open("a") as file:
-            print(time.time() - start_time, size, file=file)
+        with contextlib.suppress(UnavailableError):
+            snapshot = await self._client.get_snapshot(self._version)
+            size = sum(await map_concurrently(download_chunk, snapshot.chunk_hashes, CONCURRENT_FETCH_COUNT))
+            with path.open("a") as file:
+                print(time.time() - start_time, size, file=file)
 
     async def _check_outcome(self, head):
         outcome = head.response.outcome
@@ -134,7 +154,7 @@ def count_failed_requests():
 
 async def record_loop_lag(path):
     """A late timer shows that this process, and not the store, adds to the measured latency."""
-    with path.open("w") as file:
+    with path.open("w", buffering=1) as file:
         while True:
             due_time = time.monotonic() + LAG_INTERVAL
             await asyncio.sleep(LAG_INTERVAL)
@@ -143,7 +163,7 @@ async def record_loop_lag(path):
 
 async def generate_load(run, indices, options, history_path, wait_for_start):
     """Poisson arrivals, each from the idle identity with the earliest due time; periods are Pareto-distributed."""
-    idle, has_idle = [], asyncio.Event()
+    idle, has_idle, submits = [], asyncio.Event(), set()
 
     def add_idle(identity):
         heapq.heappush(idle, (identity.due_time, identity.index, identity))
@@ -161,12 +181,13 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
                 await has_idle.wait()
             *_, identity = heapq.heappop(idle)
             identity.due_time += identity.period
-            group.create_task(identity.submit_update())
+            submits.add(task := group.create_task(identity.submit_update()))
+            task.add_done_callback(submits.discard)
 
     async with contextlib.AsyncExitStack() as stack:
         history = stack.enter_context(contextlib.closing(HistoryWriter(history_path)))
         identities, clients = [], []
-        for index, payload in zip(indices, create_payloads(run.layout, indices), strict=True):
+        for index, payload in zip(indices, load_payloads(run.layout, indices, options.payload_cache), strict=True):
             client = StoreClient(run.get_client_config(get_trainer_id(index)), CLIENT_TIMEOUT)
             await stack.enter_async_context(client)
             root = compute_payload_root(run.layout, payload)
@@ -215,3 +236,6 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
             await asyncio.sleep(start_time + options.duration - time.time())
             history_path.with_suffix(".failures").write_text(json.dumps(failure_counts))
             await cancel_tasks(loops)
+            await asyncio.sleep(FINAL_POLL_DELAY)
+            await map_concurrently(Identity.record_pending_update, identities, concurrency=FINAL_POLL_CONCURRENCY)
+            await cancel_tasks(submits)

@@ -117,20 +117,25 @@ def run_locally(options, run_generators, create_report):
 
         def observe_run(start_time):
             for machine in victims:
-                threading.Timer(start_time + options.kill_at - time.time(), remove_machine, machine).start()
+                timer = threading.Timer(start_time + options.kill_at - time.time(), remove_machine, machine)
+                timer.start()
+                stack.callback(timer.cancel)
             for sample_time in (start_time + options.duration / 4, start_time + options.duration):
-                time.sleep(sample_time - time.time())
-                samples.append(
-                    (time.time(), {key: read_usage(nodes, network, key) for key, nodes in survivors.items()})
-                )
+                time.sleep(max(0, sample_time - time.time()))
+                with contextlib.suppress(psutil.Error, OSError):  # A process has ended meanwhile.
+                    usage = {key: read_usage(nodes, network, key) for key, nodes in survivors.items()}
+                    samples.append((time.time(), usage))
 
         def summarize_usage(group):
+            if len(samples) < 2:
+                return None
             (first_time, first), (last_time, last) = ((sample_time, usage[group]) for sample_time, usage in samples)
             usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
             return usage | {"api_resident_bytes": max(node.memory_info().rss for node in survivors[group].values())}
 
-        run_generators(options, observe_run, [site.namespace_path for site in bank_sites])
-        usage = {"per_replica_per_second": summarize_usage("store")}
+        error = run_generators(options, observe_run, [site.namespace_path for site in bank_sites])
+        usage = {"generator_error": error, "per_replica_per_second": summarize_usage("store")}
         if storage_sites:
             usage["per_storage_node_per_second"] = summarize_usage("storage")
-        return usage | asyncio.run(create_report(Run(directory), sorted(directory.glob("history*.jsonl"))))
+        history_paths = sorted(directory.glob("history*.jsonl"))
+        return usage | asyncio.run(create_report(Run(directory), history_paths, options.report_timeout))

@@ -1,7 +1,9 @@
 """Checks a load run's history against the chain, and computes its figures after a warm-up."""
 
+import asyncio
 import json
 import math
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -18,7 +20,7 @@ from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Role
 from volary.testbed.checking import history as events
 from volary.testbed.checking.checker import find_violations
@@ -27,6 +29,7 @@ from volary.testbed.faults.summary import summarize_faults
 
 WARM_UP_VERSION_COUNT = 2
 INTERVAL_SECONDS = 5
+OUTCOME_CONCURRENCY = 30
 
 
 async def read_chain(client, version):
@@ -57,34 +60,47 @@ async def read_metrics(run):
     return totals
 
 
-async def collect_record(run, history_paths):
+def read_events(run, history_paths):
     history = [event for path in history_paths for event in events.read_history(path)]
-    times = [event.time for event in history if isinstance(event, events.SubmitEvent)]
+    times = [event.time for event in history if isinstance(event, events.SubmitEvent)] or [time.time()]
     start_time, stop_time = min(times), max(times)
     nodes = [(url, Role.REPLICA) for url in run.urls]
     nodes += [(get_trainer_id(index), Role.TRAINER) for index in range(run.identity_count)]
-    history += [
-        events.StartEvent(run.buffer_size, run.max_staleness, len(run.urls), is_audited=run.is_audited, time=start_time)
+    return [
+        *history,
+        events.StartEvent(
+            run.buffer_size, run.max_staleness, len(run.urls), is_audited=run.is_audited, time=start_time
+        ),
+        *(events.NodeEvent(node, role, True, time=start_time) for node, role in nodes),
+        events.StopEvent(time=stop_time),
     ]
-    history += [events.NodeEvent(node, role, True, time=start_time) for node, role in nodes]
-    history += [events.StopEvent(time=stop_time)]
-    unresolved = {event.update_id for event in history if isinstance(event, events.AckEvent)}
-    unresolved -= {event.update_id for event in history if isinstance(event, events.OutcomeEvent)}
+
+
+async def complete_record(run, history):
+    """Add the chain, and the outcomes that neither it nor the generators' last polls show."""
     async with StoreClient(run.get_client_config(AUDITOR_ID)) as client:
-        for outcome in await map_concurrently(client.get_outcome, unresolved):
+
+        async def read_record():
+            newest = max(getattr(event, "version", None) or 0 for event in history)
+            chain, manifests = await read_chain(client, (await client.poll_head(newest - 1, 10)).head.version)
+            return RunRecord(history, chain), manifests
+
+        record, manifests = await read_record()
+        unresolved_ids = record.acknowledgements.keys() - record.entries_by_update_id.keys()
+        if not (unresolved_ids := unresolved_ids.difference(record.pending_update_ids)):
+            return record, manifests
+        for outcome in await map_concurrently(client.get_outcome, unresolved_ids, OUTCOME_CONCURRENCY):
             history.append(events.OutcomeEvent(OBSERVER_ID, outcome.update_id, outcome.state, outcome.version))
-        newest = max(getattr(event, "version", None) or 0 for event in history)
-        chain, manifests = await read_chain(client, (await client.poll_head(newest - 1, 10)).head.version)
-    return RunRecord(history, chain), manifests
+        return await read_record()
 
 
 def compute_percentiles(values):
-    return {f"p{q}": round(float(np.percentile(values, q)), 3) for q in (50, 99, 100)}
+    return {f"p{q}": round(float(np.percentile(values, q)), 3) for q in (50, 99, 100)} if len(values) else {}
 
 
 def find_histogram_bound(metrics, name, share):
     buckets = sorted((float(key[1]), count) for key, count in metrics.items() if key[0] == f"{name}_bucket")
-    return next(bound for bound, count in buckets if count >= share * buckets[-1][1])
+    return next((bound for bound, count in buckets if count >= share * buckets[-1][1]), None)
 
 
 def summarize_intervals(record):
@@ -96,12 +112,13 @@ def summarize_intervals(record):
     merged_counts = np.interp(
         record.start.time + INTERVAL_SECONDS * np.arange(len(delays) + 1),
         [record.start.time, *(entry.time for entry in record.chain[1:])],
-        np.cumsum([len(entry.merged) for entry in record.chain]),
+        np.cumsum([0, *(len(entry.merged) for entry in record.chain[1:])]),
     )
     return {
         "merged_per_second": [round(count / INTERVAL_SECONDS) for count in np.diff(merged_counts)],
         "acknowledgements_per_second": [round(len(values) / INTERVAL_SECONDS) for values in delays],
-        "acknowledgement_p99_seconds": [compute_percentiles(values)["p99"] if values else None for values in delays],
+        "acknowledgement_p50_seconds": [compute_percentiles(values).get("p50") for values in delays],
+        "acknowledgement_p99_seconds": [compute_percentiles(values).get("p99") for values in delays],
     }
 
 
@@ -122,37 +139,69 @@ def summarize_cold_start(rows):
     return {"bank_count": len(rows), "seconds": compute_percentiles(seconds), "total_bytes": int(sum(sizes))}
 
 
-async def create_report(run, history_paths):
-    record, manifests = await collect_record(run, history_paths)
-    metrics = await read_metrics(run)
-    timely_entries = [entry for entry in record.chain[WARM_UP_VERSION_COUNT:] if entry.time <= record.stop_time]
-    if len(timely_entries) < 2:
-        raise SystemExit(f"{len(timely_entries)} versions committed after the warm-up; a rate needs at least 2")
-    first, *entries = timely_entries
-    submits = [(record.submits[update.update_id], entry) for entry in entries for update in entry.updates]
-    acknowledged = [(submit, record.acknowledgements[submit.update_id]) for submit, _ in submits]
+def summarize_clients(run, record, history_paths):
+    """Return the figures that need no answer of the store."""
+    refusals = list(record.select_events(events.RefusalEvent))
+    unanswered_ids = record.submits.keys() - record.acknowledgements.keys() - {event.update_id for event in refusals}
     return {
-        "violations": dict(Counter(violation.code for violation in find_violations(record))),
-        "faults": msgspec.to_builtins(summarize_faults(record)),
         "intervals": summarize_intervals(record),
         "generator_lag_seconds": compute_percentiles(read_samples(history_paths, ".lag")),
         "failed_requests": dict(sum_failure_counts(history_paths).most_common(6)),
         "cold_start": summarize_cold_start(rows) if (rows := read_samples(history_paths, ".cold")) else None,
         "parameter_count": run.layout.size,
         "identity_count": run.identity_count,
+        "refusals": dict(Counter(event.reason for event in refusals)),
+        "unanswered_count": len(unanswered_ids),
+        "unanswered_seconds": compute_percentiles(
+            [record.stop_time - record.submits[update_id].time for update_id in unanswered_ids]
+        ),
+    }
+
+
+def summarize_chain(record, manifests):
+    """The rates omit the warm-up, and are None unless two more versions follow it."""
+    timely_entries = [entry for entry in record.chain[WARM_UP_VERSION_COUNT:] if entry.time <= record.stop_time]
+    times, entries = [entry.time for entry in timely_entries], timely_entries[1:]
+    submits = [(record.submits[update.update_id], entry) for entry in entries for update in entry.updates]
+    acknowledged = [(submit, record.acknowledgements.get(submit.update_id)) for submit, _ in submits]
+    merged_count = sum(len(entry.merged) for entry in entries)
+    return {
+        "violations": dict(Counter(violation.code for violation in find_violations(record))),
+        "faults": msgspec.to_builtins(summarize_faults(record)),
+        "versions": {
+            "seal_seconds": [round(item.seal.time - record.start.time, 1) for item in manifests[1:]],
+            "commit_seconds": [
+                round(min(entry.time, time.time()) - record.start.time, 1) for entry in record.chain[1:]
+            ],
+            "merged_counts": [len(entry.merged) for entry in record.chain[1:]],
+        },
         "version_count": len(entries),
-        "update_bytes": round(np.mean([submit.payload_size for submit, _ in submits])),
+        "update_bytes": round(np.mean([submit.payload_size for submit in record.submits.values()] or [0])),
         "rejected_count": sum(len(entry.rejected) for entry in entries),
-        "refusals": dict(Counter(event.reason for event in record.select_events(events.RefusalEvent))),
-        "submit_to_acknowledgement_seconds": compute_percentiles([ack.time - sent.time for sent, ack in acknowledged]),
-        "last_byte_to_acknowledgement_p99_at_most": find_histogram_bound(
-            metrics, "volary_acknowledgement_seconds", 0.99
+        "submit_to_acknowledgement_seconds": compute_percentiles(
+            [acknowledgement.time - submit.time for submit, acknowledgement in acknowledged if acknowledgement]
         ),
         "submit_to_commit_seconds": compute_percentiles([entry.time - submit.time for submit, entry in submits]),
         "seal_to_commit_seconds": compute_percentiles([e.time - manifests[e.version].seal.time for e in entries]),
-        "max_commit_gap_seconds": round(max(np.diff([first.time, *(entry.time for entry in entries)])), 2),
-        "delta_egress_bytes_per_version": round(
-            metrics["volary_blob_sent_bytes_total", "delta"] / (len(manifests) - 1)
-        ),
-        "merged_updates_per_second": round(sum(len(e.merged) for e in entries) / (entries[-1].time - first.time), 1),
+        "max_commit_gap_seconds": round(max(np.diff([*times, record.stop_time])), 2) if times else None,
+        "merged_updates_per_second": round(merged_count / (times[-1] - times[0]), 1) if entries else None,
     }
+
+
+async def create_report(run, history_paths, timeout):
+    """If the store gives no chain within `timeout`, `violations` is None and `report_error` names the cause."""
+    history = read_events(run, history_paths)
+    try:
+        record, manifests = await asyncio.wait_for(complete_record(run, history), timeout)
+    except (TimeoutError, VolaryError) as error:
+        report = summarize_clients(run, RunRecord(history, []), history_paths)
+        return report | {"violations": None, "report_error": repr(error)}
+    metrics = await read_metrics(run)
+    delta_bytes = metrics["volary_blob_sent_bytes_total", "delta"]
+    report = summarize_clients(run, record, history_paths) | {
+        "last_byte_to_acknowledgement_p99_at_most": find_histogram_bound(
+            metrics, "volary_acknowledgement_seconds", 0.99
+        ),
+        "delta_egress_bytes_per_version": round(delta_bytes / max(1, len(manifests) - 1)),
+    }
+    return report | summarize_chain(record, manifests)

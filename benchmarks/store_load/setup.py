@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count
 from volary.configuration import ClientConfig, Credentials, save_config
+from volary.files import write_file_atomically
 from volary.fraud.model.network import FraudModel, design_model
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.identity.roster import derive_parameters, parse_url
@@ -104,6 +105,18 @@ class Run:
         authority, certificate, key = map(Path, self.credentials[member_id])
         credentials = Credentials(authority_certificate=authority, certificate=certificate, private_key=key)
         return ClientConfig(credentials=credentials, replica_urls=tuple(urls or self.urls))
+
+
+def load_payloads(layout, identity_indices, cache_directory):
+    """Like `create_payloads`, which takes a quarter of a second for each at 50M parameters."""
+    if cache_directory is None:
+        return create_payloads(layout, identity_indices)
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    paths = {index: cache_directory / f"{layout.fingerprint.hex()}-{index}" for index in identity_indices}
+    missing_indices = [index for index, path in paths.items() if not path.exists()]
+    for index, payload in zip(missing_indices, create_payloads(layout, missing_indices), strict=True):
+        write_file_atomically(paths[index], payload)
+    return [path.read_bytes() for path in paths.values()]
 
 
 def create_payloads(layout, identity_indices):
