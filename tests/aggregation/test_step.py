@@ -19,7 +19,7 @@ from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.errors import InputError
 
 pytestmark = pytest.mark.simulation
 
@@ -105,12 +105,6 @@ def test_trainers_that_rule_version_6_suspended_without_an_attacker_recover():
     training.chain.record = VersionRecord(rule_state=state)
     assert training.chain.get_state().elapsed_rounds > 100
     assert min(map(np.mean, training.run_rounds(10))) > 0.9
-
-
-def test_earlier_releases_cannot_read_the_state():
-    earlier_type = msgspec.defstruct("EarlierRuleState", [("clock", int), ("round_length", float)])
-    with pytest.raises(IntegrityError, match="clock"):
-        decode_object(run_chain("default", 1).record.rule_state, earlier_type)
 
 
 def test_histories_hold_no_negative_zero():

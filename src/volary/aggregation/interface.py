@@ -31,7 +31,7 @@ class RuleInput:
     parent_lookahead: float
     parent_delta: bytes
     lookahead_share: float = 1.0
-    """The share of all but f updates that name a rebased version. Trainers of 0.5.0 do not, and use no lookahead."""
+    """The share of all but f updates that name a rebased version. The others were trained without lookahead."""
 
     @property
     def byzantine_count(self) -> int:

@@ -41,7 +41,7 @@ class Reference(msgspec.Struct, frozen=True, array_like=True):
 
 
 class RuleState(msgspec.Struct, frozen=True, rename={"clock": "update_count"}):
-    """Earlier releases require a key `clock`, so they refuse this state and cannot drop its penalties."""
+    """Rule versions up to 6 store `clock` under its own name."""
 
     clock: int
     """Updates that the rule has processed."""

@@ -1,7 +1,6 @@
 """The rule version under which a model's training began, in its own chain or in a predecessor.
 
-A successor stores the inherited rule version in its `chain_id`. Release 0.6.0 preserves that value, but would drop
-a new field of `Genesis` and reject a new field of `ModelSpecification`.
+A successor stores the inherited rule version as the suffix `.ruleN` of its `chain_id`.
 """
 
 from volary.client.download import REPLICA_LAG_SECONDS

@@ -70,7 +70,7 @@ async def merge_lost_changes(
     await check_no_change_is_lost(client, log)
     lines += [f"Repeat  {step}" for step in changes.manual_steps]
     status, logs = await client.get_status(), [log, *other_logs]
-    pins = {version for item in logs for version in item.list_pins(dict(status.unpin_counts or ()))}
+    pins = {version for item in logs for version in item.list_pins(dict(status.unpin_counts))}
     for version in sorted(pins - set(status.pinned_versions)):
         try:
             await pin_recoverable_version(client, version)

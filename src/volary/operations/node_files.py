@@ -97,7 +97,7 @@ def load_client_config(path: Path) -> ClientConfig:
 
 
 def fill_chain_id(path: Path, config: ClientConfig) -> ClientConfig:
-    """Release 0.6.0 wrote no `chain_id`. STEM-NAME.toml then names the model of the `genesis-NAME` beside it."""
+    """Without a `chain_id`, STEM-NAME.toml names the model of the `genesis-NAME` beside it."""
     suffix = path.stem.removeprefix(config.credentials.certificate.stem)
     genesis_directory = path.parent / (GENESIS_DIRECTORY_NAME + suffix)
     if config.chain_id is not None or not suffix.startswith("-") or not genesis_directory.is_dir():
@@ -164,7 +164,6 @@ def write_node_files(applicant: Applicant, authority: Authority, chain: Chain) -
     copy_genesis_directory(directory, applicant.member_id, chain)
     write_roster_file(directory, stem, chain)
     path = get_config_path(directory, stem, chain.chain_id)
-    # Release 0.6.0 left an empty file on a full disk.
     if not path.exists() or path.stat().st_size == 0:
         write_node_config(directory, stem, applicant.member_id, chain)
     return path
@@ -243,11 +242,10 @@ def _create_node_config(stem: str, member: Member, chain: Chain) -> Section:
             listen_port=port,
         )
     if member.role is Role.TRAINER:
-        # Banks upgrade trainers last, and release 0.6.0 refuses the key, so a first model's trainer file omits it.
         return TrainerConfig(
             credentials=credentials,
             replica_urls=urls,
-            chain_id=chain.chain_id or None,
+            chain_id=chain.chain_id,
             state_directory=Path(f"{stem}{suffix}-state"),
         )
     return ClientConfig(credentials=credentials, replica_urls=urls, chain_id=chain.chain_id)

@@ -13,7 +13,7 @@ async def pin_and_save(client: StoreClient, log: AdminLog, version: int) -> None
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         log.save_pin(version)
         with contextlib.suppress(UnavailableError):
-            log.save_pin(version, dict((await client.get_status()).unpin_counts or ()).get(version, 0))
+            log.save_pin(version, dict((await client.get_status()).unpin_counts).get(version, 0))
 
 
 async def pin_recoverable_version(client: StoreClient, version: int) -> None:

@@ -204,7 +204,7 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     heartbeat_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     """By peer: the median duration of this replica's recent heartbeats."""
     rule_version: int | None = None
-    """Of the steps that its release computes. None from release 0.5.0."""
+    """Of the steps that its release computes. None while it is unreachable."""
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -243,9 +243,9 @@ class Status(msgspec.Struct, frozen=True):
     activity: TrainerActivity | None = None
     expiring_certificates: ExpiringCertificates | None = None
     health: Health | None = None
-    """None from release 0.5.0."""
-    unpin_counts: tuple[tuple[int, int], ...] | None = None
-    """The versions that were unpinned last, each with its number of unpins. None from release 0.6.0."""
+    """`assess_health` of the other fields."""
+    unpin_counts: tuple[tuple[int, int], ...] = ()
+    """The versions that were unpinned last, each with its number of unpins."""
     lost_roster_hashes: tuple[Hash, ...] = ()
     """Clients have presented these after a restore. They revoke certificates that the current roster lists."""
     withdrawn_pins: tuple[int, ...] = ()

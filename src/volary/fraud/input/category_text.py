@@ -38,7 +38,7 @@ def normalize_category(text: str, schema: FeatureSchema) -> str:
     if schema.category_format == 3:
         return normalize_format_3(text, schema.boolean_letters)
     if schema.category_format != 2 and not text.isascii() and "Cn" in map(unicodedata.category, text):
-        # Release 0.5.0 defined format 1 with pyarrow's Unicode tables, which assign more code points than Python's.
+        # Format 1 is defined by pyarrow's Unicode tables, which assign more code points than Python's.
         text = pc.utf8_lower(pc.utf8_normalize(text, "NFKD")).as_py()
     text = _normalize_format_1(text)
     if schema.category_format == 2:

@@ -58,8 +58,8 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     """Off because an update shows which embedding rows it changed, and so which cards or accounts a bank has seen."""
     category_format: Literal[1, 2, 3] | None = None
     """Format 2 also ignores typographic punctuation and NUL padding, and applies `boolean_letters`. Format 3 also
-    ignores every difference of case and the spelling of a number. A new model stores 3 unless another is set. Models up
-    to release 0.5.0 store None, which is 1, so their categories keep their rows."""
+    ignores every difference of case and the spelling of a number. A new model stores 3 unless another is set. None is
+    format 1."""
     boolean_letters: bool | None = None
     """Whether the categories t and f are true and false. None is True in format 2. In format 3 it applies to lower case
     only, which PostgreSQL writes, so that the codes T and F differ from 1 and 0."""
@@ -67,7 +67,7 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     """By numeric column. A new model with statistics has format 4."""
     holdout_columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """The feature columns whose hash selects the holdout, in order. By default all. A successor lists those of its
-    predecessor, so that it holds out the same records. Release 0.6.0 cannot open a model with this field."""
+    predecessor, so that it holds out the same records."""
 
     def __post_init__(self) -> None:
         if not self.feature_columns:

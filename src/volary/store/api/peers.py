@@ -36,7 +36,7 @@ class _SnapshotPath(msgspec.Struct):
 class _SnapshotQuery(msgspec.Struct):
     is_intact: bool = False
     is_newest: bool = False
-    """Asks for the newest intact snapshot up to the version. Release 0.6.0 ignores it."""
+    """Asks for the newest intact snapshot up to the version."""
 
 
 class _HistoryPath(msgspec.Struct):
@@ -101,8 +101,8 @@ class PeerApi:
         request: web.Request,
         caller: Identity,
     ) -> web.Response:
-        """A successor's replica has the same certificate. Release 0.6.0 sends no `chain_id`."""
-        if (chain_id := request.query.get("chain_id", self.chain_id)) != self.chain_id:
+        """A successor's replica has the same certificate."""
+        if (chain_id := request.query.get("chain_id", "")) != self.chain_id:
             raise RefusalError(Reason.BAD_REQUEST, f"chain_id is {chain_id!r}, this replica serves {self.chain_id!r}")
         # A replica of an ended epoch may only learn the current roster.
         epoch, own_epoch = request.query.get("epoch", "0"), self.membership.roster.epoch_number
@@ -182,7 +182,6 @@ class PeerApi:
         return create_empty_response()
 
     async def _get_copy_status(self, request: web.Request, caller: Identity) -> web.Response:
-        """It never answers NOT_FOUND, which identifies a release without this endpoint."""
         path = parse_fields(request.match_info, _SnapshotPath)
         status = await self.archive.read_copy_status(path.version)
         if self.chain.get_hash(path.version) != path.manifest_hash:

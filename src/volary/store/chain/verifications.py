@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 
 def _decode_report(signed: Signed | None) -> VerificationReport | None:
-    """Release 0.6.0 saved reports with unknown fields. Such a report counts as absent, and can be replaced."""
+    """A saved report with unknown fields counts as absent, and can be replaced."""
     try:
         return decode_object(signed.body, VerificationReport) if signed else None
     except IntegrityError:

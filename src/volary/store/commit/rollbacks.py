@@ -65,10 +65,6 @@ class Rollbacks:
         self.archive.check_retained(request.version)
         if view.is_sealed and view.seal.rollback:
             raise UnavailableError("another rollback is in progress")
-        for health in self.list_health():
-            if health.state == "ready" and health.inventory is None:
-                message = f"{health.member_id} runs release 0.5.0 or older, which cannot roll back; upgrade it first"
-                raise RefusalError(Reason.BAD_REQUEST, message)
         check_rule_adopted(view, self.list_health())
 
     async def _describe_rollback(self, version: int, admin_id: str) -> Rollback:

@@ -273,8 +273,7 @@ class Ledger:
     async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, is_full: bool) -> bool:
         """Move updates to the next buffer by writing their inbox entries again, which puts them after the cut.
 
-        Unless the buffer `is_full` without them, all of it is deferred and the version is empty. The new `seed`
-        invalidates the steps of `seal` at a replica of release 0.5.0 too, which does not read `deferred_ids`.
+        Unless the buffer `is_full` without them, all of it is deferred and the version is empty.
         """
         view = self.view
         if not view.is_sealed or view.seal != seal:

@@ -193,7 +193,7 @@ class LedgerView:
 
     @property
     def max_rule_version(self) -> int:
-        """Releases up to 0.6.0 do not write `saved_rule_version`."""
+        """A ledger can lack `saved_rule_version`."""
         return max(self.saved_rule_version, self.seal.rule_version)
 
     def get_head(self) -> Head:

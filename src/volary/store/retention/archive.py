@@ -120,7 +120,7 @@ class Archive:
         they all do, or None if pins retain it."""
         statuses = [await self.read_copy_status(version)]
         plan = self.get_plan()
-        statuses += await fetch_copy_statuses(self._peers, plan, version, self._chain.get_hash(version) or "")
+        statuses += await fetch_copy_statuses(self._peers, version, self._chain.get_hash(version) or "")
         await self._ledger.refresh(barrier=False)
         check_copy_count(version, statuses, 1 + len(self._peers.list_peers()))
         heads = [status.last_pinning_head for status in statuses if status.is_intact or status.is_behind]

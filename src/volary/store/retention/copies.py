@@ -7,9 +7,7 @@ from collections.abc import Sequence
 import msgspec
 
 from volary.concurrency import map_concurrently
-from volary.protocol.durability import Inventory
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.version_ranges import subtract_ranges
 from volary.store.peers.calls import Peers
 from volary.store.retention.plan import RetentionPlan
 
@@ -33,20 +31,13 @@ def create_copy_status(plan: RetentionPlan, version: int, can_rebuild: bool, has
     return CopyStatus(is_intact, plan.is_retained(version), is_behind, plan.get_last_pinning_head(version))
 
 
-async def fetch_copy_statuses(peers: Peers, plan: RetentionPlan, version: int, manifest_hash: str) -> list[CopyStatus]:
+async def fetch_copy_statuses(peers: Peers, version: int, manifest_hash: str) -> list[CopyStatus]:
     """Return the status at each peer that answers."""
 
     async def fetch_status(peer: str) -> CopyStatus | None:
         with contextlib.suppress(UnavailableError):
             if body := await peers.fetch_resource(peer, f"/v1/peer/retention/{manifest_hash}/{version}"):
                 return msgspec.json.decode(body, type=CopyStatus)
-            # Release 0.6.0 lacks the endpoint, and release 0.5.0 also lacks the inventory.
-            if (health := peers.get_health(peer)).inventory or health.state == "ready":
-                inventory = health.inventory or Inventory(plan.oldest_version, (), 0)
-                peer_plan = dataclasses.replace(plan, min_version=inventory.oldest_version)
-                is_missing = not subtract_ranges([(version, version)], inventory.missing_versions)
-                can_rebuild = peer_plan.is_retained(version) and not is_missing
-                return create_copy_status(peer_plan, version, can_rebuild, has_later_snapshot=True)
         return None
 
     return list(filter(None, await map_concurrently(fetch_status, peers.list_reachable_peers())))

@@ -39,7 +39,7 @@ class ExpiryBoundary:
     async def update_boundary(self, plan: RetentionPlan, local: LocalVersions) -> None:
         oldest_version = plan.configured_oldest_version
         if self._boundary is None or self._boundary > plan.head_version:
-            # The file is from release 0.6.0 or damaged, or a recovery has moved the head back.
+            # The file is missing or damaged, or a recovery has moved the head back.
             newest_version = max((other for other in local.snapshot_versions if other <= plan.head_version), default=0)
             self._boundary = local.extend_range(newest_version, oldest_version)
         boundary = self._boundary = min(self._count_votes(self._boundary, oldest_version), plan.head_version)
