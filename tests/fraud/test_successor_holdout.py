@@ -13,7 +13,6 @@ from tests.fraud.test_warm_start import create_model, create_schema
 from volary.cli.successor import _load_warm_start
 from volary.fraud.input.schema import Scaling
 from volary.fraud.model.files import load_model, save_model
-from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.records.split_state import SPLIT_FILE_NAME
@@ -115,11 +114,10 @@ def test_record_that_is_absent_at_a_change_of_the_split_is_never_held_out(tmp_pa
     assert not holdout & training
 
 
-def test_successor_of_format_2_has_holdout_columns_only_if_they_are_stated(data_path):
-    model = create_model(create_schema("amount", "merchant", category_format=2))
-    schema = create_schema("amount age", "merchant", category_format=2)
-    assert b"holdout_columns" not in encode_specification(change_schema(model, schema).specification)
-    successor = change_schema(model, replace(schema, holdout_columns=("amount", "merchant")))
+@pytest.mark.parametrize("category_format", [None, 1, 2])
+def test_successor_of_an_earlier_category_format_keeps_the_holdout(data_path, category_format):
+    model = create_model(create_schema("amount", "merchant", category_format=category_format))
+    successor = change_schema(model, create_schema("amount age", "merchant", category_format=category_format))
     assert split_records(data_path, successor) == split_records(data_path, model)
 
 
@@ -150,7 +148,7 @@ def test_holdout_columns_must_be_features(columns):
 
 @pytest.mark.parametrize(
     ("columns", "category_format", "is_reported"),
-    [("a b c", 3, False), ("a b", 2, False), ("a b c", 2, True), ("a", 3, True)],
+    [("a b c", 3, False), ("a b", 2, False), ("a b c", 2, False), ("a", 3, True)],
 )
 def test_new_holdout_is_reported(tmp_path, capsys, columns, category_format, is_reported):
     model = create_model(create_schema("", "a b", category_format=category_format))

@@ -46,13 +46,7 @@ def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
     scaling changed is removed and added.
     """
     columns = find_holdout_columns(model.specification.schema, schema)
-    # Release 0.6.0 cannot decode `holdout_columns`, and must be able to train successors of the formats that it knows.
-    if (
-        schema.category_format == 3
-        and schema.holdout_columns is UNSET
-        and columns
-        and columns != schema.feature_columns
-    ):
+    if schema.holdout_columns is UNSET and columns and columns != schema.feature_columns:
         schema = replace(schema, holdout_columns=columns)
     successor = FraudModel(_adapt_specification(model.specification, schema))
     (_, old_weight), (bias, weight) = model.layers[0], successor.layers[0]
