@@ -25,7 +25,8 @@ def test_metrics_match_a_sweep_over_thresholds(fraud_scores, legitimate_scores, 
         if np.mean(scores[~labels] >= threshold) <= false_positive_rate:
             expected_recall = max(expected_recall, np.mean(scores[labels] >= threshold))
     assert ranking.compute_auprc() == pytest.approx(expected_auprc)
-    assert ranking.compute_recall(false_positive_rate) == pytest.approx(expected_recall)
+    threshold = ranking.find_threshold(false_positive_rate)
+    assert np.mean(scores[labels] > threshold) == pytest.approx(expected_recall)
 
 
 @pytest.mark.parametrize("score", [-1, 1, np.nan])

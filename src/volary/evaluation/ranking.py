@@ -47,9 +47,6 @@ class Ranking:
         allowed_count = min(math.floor(false_positive_rate * row_count + 1e-9), row_count - 1)
         return float(self.legitimate_scores[-1 - allowed_count])
 
-    def compute_recall(self, false_positive_rate: float) -> float:
-        return float(np.mean(self.fraud_scores > self.find_threshold(false_positive_rate)))
-
 
 def rank_scores(scores: FloatArray, labels: NDArray[np.bool_]) -> Ranking:
     return Ranking(scores[labels], scores[~labels])
