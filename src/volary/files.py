@@ -1,4 +1,4 @@
-"""Durable file writes."""
+"""Durable file writes and file locks."""
 
 import contextlib
 import errno
@@ -61,6 +61,20 @@ def lock_directories(directories: Iterable[Path]) -> Iterator[None]:
             descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
             stack.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path, setting: str, holder: str = "process", file_name: str = "lock") -> Iterator[None]:
+    """Create `directory` and hold its lock file, or raise an InputError that names `setting` and `holder`."""
+    with contextlib.ExitStack() as stack:
+        try:
+            create_directory(directory)
+            fcntl.flock(stack.enter_context((directory / file_name).open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"{setting} {directory} is in use by another {holder}") from error
+        except OSError as error:
+            raise InputError(f"{setting} {directory}: {error}") from error
         yield
 
 

@@ -13,7 +13,7 @@ from aiohttp import web
 from volary.client.store_client import StoreClient
 from volary.codec.layout import Layout
 from volary.concurrency import cancel_tasks, run_periodically
-from volary.files import create_directory
+from volary.files import create_directory, lock_directory
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context, create_server_context
@@ -40,7 +40,6 @@ from volary.store.api.downloads import DownloadPacer
 from volary.store.api.server import serve_application
 from volary.store.ledger.membership import ROSTER_NAME, Membership
 from volary.store.server.heap import TRIM_INTERVAL, trim_heap
-from volary.store.server.locking import lock_directory
 from volary.store.shards.calls import StorageCalls
 from volary.store.submit.uploads import Uploads
 

@@ -1,32 +1,20 @@
 """Keeps a `volary train` that will be refused from changing the holdout split of the one that runs."""
 
 import contextlib
-import fcntl
 from collections.abc import Iterator
 from pathlib import Path
 
-from volary.files import create_directory
+from volary.files import lock_directory
 from volary.fraud.records.split_state import SPLIT_FILE_NAME
-from volary.protocol.errors import InputError
 from volary.trainer.state import StateDirectory
 
 
-@contextlib.contextmanager
-def lock_split(state_directory: Path) -> Iterator[None]:
+def lock_split(state_directory: Path) -> contextlib.AbstractContextManager[None]:
     """Exclude every other `volary train`, also while it reads its data before its first start.
 
     The trainer's own `lock` cannot serve: without a split beside it, that file means that the split was lost.
     """
-    with contextlib.ExitStack() as stack:
-        try:
-            create_directory(state_directory)
-            file = stack.enter_context((state_directory / f"{SPLIT_FILE_NAME}.lock").open("ab"))
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise InputError(f"state_directory {state_directory} is in use by another trainer") from error
-        except OSError as error:
-            raise InputError(f"state_directory {state_directory}: {error}") from error
-        yield
+    return lock_directory(state_directory, "state_directory", "trainer", f"{SPLIT_FILE_NAME}.lock")
 
 
 @contextlib.contextmanager

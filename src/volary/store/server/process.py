@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
 from volary.concurrency import cancel_tasks
+from volary.files import lock_directory
 from volary.identity.genesis import read_genesis_directory
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_server_context
@@ -22,7 +23,6 @@ from volary.store.metadata.sqlite import SQLITE_FILE_NAME
 from volary.store.recovery.installation import check_can_serve, leave_ended_epoch
 from volary.store.server.bootstrap import get_founding_record_path, save_founding_record
 from volary.store.server.endpoints import create_application
-from volary.store.server.locking import lock_directory
 from volary.store.server.replica import Replica
 from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor import initialize_member
@@ -35,7 +35,7 @@ def initialize_store(config: StoreConfig) -> bool:
     """
     _check_role(config)
     read_genesis_directory(config.genesis_directory)
-    with lock_directory(config.data_directory):
+    with lock_directory(config.data_directory, "data_directory"):
         check_can_serve(config.data_directory)
         if config.etcd is None:
             (config.data_directory / SQLITE_FILE_NAME).touch(mode=0o600)
@@ -58,7 +58,7 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
         )
     raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(lock_directory(config.data_directory))
+        stack.enter_context(lock_directory(config.data_directory, "data_directory"))
         check_can_serve(config.data_directory)
         leave_ended_epoch(config.data_directory)
         replica = Replica(config)
@@ -94,7 +94,7 @@ def lock_stopped_replica(config: StoreConfig) -> contextlib.AbstractContextManag
         raise InputError(
             f"{path} belongs to user ID {owner_id}; run this command as that user, with `runuser -u USER --`"
         )
-    return lock_directory(config.data_directory)
+    return lock_directory(config.data_directory, "data_directory")
 
 
 def _check_role(config: StoreConfig) -> None:
