@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.support.archiving import read_history, shorten_segments, wait_until_archived, wait_until_replicated
+from tests.support.archiving import read_history, shorten_segments, wait_until_archived
 from tests.support.cluster import wait_until
 from tests.support.restore import create_backup, lose_disks, prepare_replicas, restore_store, sign_epoch
 from tests.support.retention import ModelCluster, create_retention
@@ -71,7 +71,6 @@ async def test_restore_keeps_the_archive_and_archives_across_the_gap(tmp_path, r
         assert await read_history(client, epoch + 10) == history
         assert await client.get_manifests(20, epoch - 1) == []
         assert np.array_equal((await download_version(client, 7))[-1], cluster.models[7])
-        await wait_until_replicated(client)
         assert (await audit_store(client, AuditScope())).findings == []
         await wait_until_archived(cluster, history[epoch + 3][0])
         assert len(list((tmp_path / "cold").glob("*.segment"))) == 6

@@ -6,7 +6,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from tests.support.archiving import shorten_segments, wait_until_archived, wait_until_replicated
+from tests.support.archiving import shorten_segments, wait_until_archived
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
 from tests.support.restore import create_backup, lose_disks, restore_store
 from tests.support.retention import create_retention
@@ -43,8 +43,7 @@ async def store(tmp_path):
 
 async def run_audit(store, member_id=AGGREGATOR_ID, **options):
     scope = AuditScope(position_path=store.directory / "audited", can_read_records=member_id != OBSERVER_ID, **options)
-    await wait_until_replicated(client := await store.connect(member_id))
-    return await audit_store(client, scope)
+    return await audit_store(await store.connect(member_id), scope)
 
 
 def get_totals(report):

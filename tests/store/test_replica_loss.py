@@ -16,6 +16,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.store.config import RetentionConfig
 from volary.store.peers.calls import Peers
+from volary.store.retention.inventory import InventoryChecker
 from volary.store.retention.snapshots import Snapshots
 
 pytestmark = pytest.mark.integration
@@ -122,6 +123,29 @@ async def test_version_that_no_replica_can_rebuild_is_reported_until_it_is_unpin
         assert (problem.code, problem.version, problem.is_failure) == ("unrecoverable", 3, True)
         await admin.unpin_version(3)
         await wait_for_state(cluster, 0, "ready")
+
+
+async def test_audit_waits_for_the_first_inventory_until_its_timeout(tmp_path, monkeypatch):
+    async def skip_inventory(_):
+        pass
+
+    update_inventory = InventoryChecker.update_inventory
+    monkeypatch.setattr(InventoryChecker, "update_inventory", skip_inventory)
+    async with Cluster(tmp_path) as cluster:
+        admin = await cluster.connect(cluster.admin_id)
+        with monkeypatch.context() as patch:
+            patch.setattr("volary.operations.durability.INVENTORY_TIMEOUT_SECONDS", 0.0)
+            [problem] = await find_durability_problems(admin)
+        assert (problem.code, problem.is_failure) == ("under_replicated", True)
+        get_status = admin.get_status
+
+        async def get_status_and_update_inventory():
+            status = await get_status()
+            await update_inventory(cluster.replicas[0].inventory_checker)
+            return status
+
+        monkeypatch.setattr(admin, "get_status", get_status_and_update_inventory)
+        assert await find_durability_problems(admin) == []
 
 
 async def test_update_whose_only_copy_is_on_a_stopped_replica_is_merged_after_it_returns(tmp_path):

@@ -49,12 +49,3 @@ async def wait_until_archived(cluster, manifest):
         return is_covered and not is_hot(replica, manifest) and replica.get_health().state == "ready"
 
     await wait_until(lambda: all(map(is_archived, cluster.replicas.values())))
-
-
-async def wait_until_replicated(client):
-    """A replica that has just started reports no copies until its first inventory, and an audit lists that."""
-
-    async def is_replicated():
-        return not (await client.get_status()).under_replicated_versions
-
-    await wait_until(is_replicated)
