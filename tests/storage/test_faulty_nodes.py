@@ -1,6 +1,7 @@
 """Storage nodes that answer their heartbeat, but hang, lie or collude with a trainer."""
 
 import asyncio
+import functools
 
 import pytest
 from msgspec.structs import replace
@@ -14,14 +15,17 @@ from volary.codec.sparse import get_max_payload_size
 from volary.protocol import storage as messages
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.storage import Bundle, Registration, StepProgress
+from volary.protocol.storage import STEPS_PATH, Bundle, Registration, StepProgress
 from volary.protocol.update import compute_slice_root, compute_update_id
 from volary.storage import step_sessions
 from volary.store.commit import sharded_step
 from volary.store.shards import rounds
 from volary.store.shards.bundles import select_pieces
+from volary.store.shards.calls import StorageCalls
 
 pytestmark = pytest.mark.integration
+
+CALL_NODE = StorageCalls.call_node
 
 
 @pytest.fixture(autouse=True)
@@ -53,6 +57,31 @@ async def test_a_spare_node_computes_the_slices_of_two_that_hang(tmp_path, monke
         for index in (0, 1):
             intercept_step(cluster.nodes[index], withhold_progress)
         await commit_on_nodes(cluster)
+
+
+async def test_the_stall_timeout_excludes_two_nodes_that_send_no_response(tmp_path, monkeypatch):
+    """Only the calls to those nodes have the production timeout, which `tolerate_slow_nodes` lifts."""
+    monkeypatch.setattr(rounds, "LAG_SECONDS", 3600.0)
+    monkeypatch.setattr("volary.store.shards.calls.CALL_TIMEOUT_SECONDS", 3600.0)
+    call_tolerantly, release, stalled_ids = StorageCalls.call_node, asyncio.Event(), set()
+
+    async def withhold_response(node_id, call, progress):
+        stalled_ids.add(node_id)
+        await release.wait()
+
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        node_ids = [specification.member_id for specification in cluster.storage_specs[:2]]
+        for index, node_id in enumerate(node_ids):
+            intercept_step(cluster.nodes[index], functools.partial(withhold_response, node_id))
+
+        def call_node(calls, node_id, path, *arguments):
+            is_stalled = node_id in node_ids and path == STEPS_PATH
+            return (CALL_NODE if is_stalled else call_tolerantly)(calls, node_id, path, *arguments)
+
+        monkeypatch.setattr(StorageCalls, "call_node", call_node)
+        cluster.callback(release.set)
+        await commit_on_nodes(cluster)
+        assert stalled_ids
 
 
 async def test_a_replica_computes_the_step_itself_if_two_of_three_nodes_hang(tmp_path, monkeypatch):

@@ -106,8 +106,12 @@ def test_adapted_module_learns_its_own_pattern_and_keeps_the_foreign_one(shared_
     own, foreign = generate_records(3, [COMMON, OWN]), generate_records(4, [FOREIGN])
     assert measure_auprc(adapted, own) > measure_auprc(shared_module, own) + 0.2
     assert measure_auprc(adapted, foreign) > 0.6
-    with torch.no_grad():
+    for name, expected in shared_module.state_dict().items():
         # A file holds the logarithm of a running variance, which rounds.
+        tolerance = 1e-6 if name.endswith("running_var") else 0
+        if expected.is_floating_point():
+            torch.testing.assert_close(adapted.shared.state_dict()[name], expected, rtol=tolerance, atol=tolerance)
+    with torch.no_grad():
         torch.testing.assert_close(adapted.shared(*own[0]), shared_module(*own[0]))
     assert adapted(*(part[:1] for part in own[0])).item() == pytest.approx(adapted(*own[0])[0].item(), abs=1e-4)
 
