@@ -108,6 +108,14 @@ no ancestor. An earlier release [gave up seal times](bugs/fast-clock-withdrew-su
 whole chain. Here the search stops at the first version that is not later, or that is over 5 minutes in the future, so only
 versions within the clock's error of the head can be withdrawn wrongly. Both clock cases are expected failures.
 
+A revert to before the replicas' keys were replaced at first caused no halt, since the reverted roster lists none of the head's signers.
+
+| Unlisted certificates that count | Problem |
+|---|---|
+| All of a replica's member ID | Two revoked keys halt the store |
+| Those of an admin-signed roster in the witness | The witness needs the chain of rosters, of up to 0.7 MB each |
+| All, if one signer is this replica with a later certificate than its own (chosen) | A replica that did not sign ignores the witness. The client presents it to the others |
+
 ## Other uses of a version's number
 
 A run of six `volary train` processes with relays, evaluation and an aggregator across a gap led to two more.

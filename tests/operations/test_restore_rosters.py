@@ -11,7 +11,15 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID
-from tests.support.restore import create_backup, lose_disks, prepare_replicas, restore_store, revert_disk, sign_epoch
+from tests.support.restore import (
+    create_backup,
+    lose_disks,
+    prepare_replicas,
+    restore_store,
+    revert_disk,
+    shift_issue_time,
+    sign_epoch,
+)
 from tests.support.trainers import RecordedTrainer, poll_until
 from volary.client.transport import Request
 from volary.configuration import save_config
@@ -358,8 +366,8 @@ def test_revocation_that_no_source_has_holds_before_a_trainer_reconnects(consort
     assert TRAINER_ID not in consortium.roster.members
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the reverted roster lacks the head's signer")
-def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium):
+def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium, monkeypatch):
+    shift_issue_time(monkeypatch, 2)
     cluster = consortium.cluster
     credentials = consortium.credentials[replica_id := cluster.replica_ids[0]]
     old_files = {path: path.read_bytes() for path in (credentials.certificate, credentials.private_key)}

@@ -7,12 +7,16 @@ import numpy as np
 import pytest
 
 from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
-from tests.support.restore import restore_store
+from tests.support.restore import restore_store, shift_issue_time
 from volary.aggregation.registry import RULE_VERSION
 from volary.client.download import download_version
+from volary.identity.pem import load_authority
+from volary.identity.provisioning import MemberSpec, provision_member
+from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Head, UpdateState, Witness
+from volary.protocol.roster import Role, Signature
 from volary.protocol.update import compute_update_id
 from volary.store.config import RetentionConfig
 
@@ -157,6 +161,31 @@ async def test_forged_witness_cannot_halt_the_store(tmp_path):
             await client.present_witness(Witness(msgspec.structs.replace(signed_head, body=forged_body)))
         assert caught.value.reason is Reason.SIGNATURE_INVALID
         assert (await cluster.commit_versions(1)).head.epoch == 0
+
+
+async def test_unlisted_certificates_halt_only_with_a_majority_and_the_own_later_key(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        directory, client = cluster.consortium.directory, await cluster.connect(cluster.admin_id, 0)
+        own_id, second_id, third_id = cluster.replica_ids
+
+        def create_signer(member_id, offset_seconds):
+            with monkeypatch.context() as patch:
+                shift_issue_time(patch, offset_seconds)
+                specification = MemberSpec(member_id, Role.REPLICA, cluster.urls[0])
+                return Signer(provision_member(directory, load_authority(directory), specification)[0])
+
+        def create_witness(first, *others):
+            signed = first.sign(Head(0, 99, "0" * 64))
+            cosignatures = tuple(Signature(signer.certificate, signer.sign_body(signed.body)) for signer in others)
+            return Witness(msgspec.structs.replace(signed, cosignatures=cosignatures))
+
+        own, second, third, foreign = (create_signer(key, 2) for key in (own_id, second_id, third_id, "other/store"))
+        earlier = create_signer(own_id, -3600)
+        for signers in ([own], [own, own], [own, earlier], [own, foreign], [earlier, second], [second, third]):
+            await client.present_witness(create_witness(*signers))
+        await cluster.commit_versions()
+        with pytest.raises(RefusalError, match=Reason.HALTED):
+            await cluster.replicas[0].witnesses.check_witness(create_witness(second, own))
 
 
 async def test_seal_of_a_release_that_no_longer_runs_is_finished(tmp_path, monkeypatch):

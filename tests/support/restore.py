@@ -3,10 +3,12 @@
 import asyncio
 import secrets
 import shutil
+from datetime import timedelta
 
 from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
+from volary.identity import certificates
 from volary.operations.restore import RestoreRequest, sign_restore
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import VersionRecord
@@ -116,3 +118,9 @@ async def wait_for_copies(cluster, version):
     for replica in cluster.replicas.values():
         await replica.chain.catch_up()
         await replica.archive.repair_deltas()
+
+
+def shift_issue_time(monkeypatch, offset_seconds):
+    """A certificate's issue time has whole seconds, so it does not order those of a fast test."""
+    allowance = certificates._CLOCK_SKEW_ALLOWANCE - timedelta(seconds=offset_seconds)
+    monkeypatch.setattr(certificates, "_CLOCK_SKEW_ALLOWANCE", allowance)

@@ -98,6 +98,13 @@ def read_fingerprint(der: bytes) -> str:
         return compute_hash(der)
 
 
+def is_renewal_of(der: bytes, reference_der: bytes) -> bool:
+    """Return whether `der` has the subject of `reference_der` and a later issue time. The issuers are not checked."""
+    certificate, reference = (_find_original(x509.load_der_x509_certificate(data)) for data in (der, reference_der))
+    is_later = certificate.not_valid_before_utc > reference.not_valid_before_utc
+    return is_later and certificate.subject == reference.subject
+
+
 def can_substitute(certificate: x509.Certificate, required: x509.Certificate) -> bool:
     """Return whether `certificate` has the subject, the key and every host name of `required`."""
     has_names = set(_get_alternative_names(certificate)) >= set(_get_alternative_names(required))

@@ -70,7 +70,7 @@ class SimulatedReplica:
         segments = SimpleNamespace(catalog=Catalog())
         self.chain = chain = ChainIndex(index_path, compute_hash(GENESIS), ledger, blobs, peers, segments)
         self.outcomes = Outcomes(ledger, chain)
-        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, SIGNATURES)
+        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, SIGNATURES, b"")
         self.submissions = Submissions(LAYOUT, ledger, self.outcomes, blobs)
         self.roster_changes = RosterChanges(ledger, blobs, SIGNATURES, embedded_replica_id=None, list_health=list)
         pacing = Pacing(ledger, schedule.loop.time)

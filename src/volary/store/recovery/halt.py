@@ -1,7 +1,7 @@
 """Halts the store when a client proves that a head or an acknowledgement is gone. Only a restore ends a halt.
 
-Invariant: a halt needs a statement that a quorum of the current roster has signed, and that this replica's verified
-chain lacks after a read from the ledger's quorum. It withdraws only numbers that the store has used again.
+Invariant: a halt needs a statement that a majority of the roster's replicas has signed, and that this replica's
+verified chain lacks after a read from the ledger's quorum. It withdraws only numbers that the store has used again.
 """
 
 import contextlib
@@ -10,13 +10,14 @@ import logging
 import time
 from collections.abc import Iterable, Iterator
 
+from volary.identity.certificates import is_renewal_of
 from volary.identity.signatures import MissingQuorumError, Verifier
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, Head, UpdateState, Witness
 from volary.protocol.quorum import Quorum
-from volary.protocol.roster import Role, Signed
+from volary.protocol.roster import Role, Signature, Signed
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
@@ -46,11 +47,14 @@ def find_reused_versions(head: Head, lost_data: bytes, manifests: Iterable[bytes
 
 
 class WitnessChecker:
-    def __init__(self, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, verifier: Verifier) -> None:
+    def __init__(
+        self, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, verifier: Verifier, own_certificate: bytes
+    ) -> None:
         self._ledger = ledger
         self._chain = chain
         self._outcomes = outcomes
         self._verifier = verifier
+        self._own_certificate = own_certificate
 
     async def check_witness(self, witness: Witness) -> None:
         """Raise RefusalError `halted` if the store has lost a part of `witness`, or was halted before."""
@@ -73,10 +77,22 @@ class WitnessChecker:
         self._ledger.view.check_writable()
 
     def _has_quorum(self, signed: Signed, body_type: type[Head | Acknowledgement]) -> bool:
-        with contextlib.suppress(MissingQuorumError):
-            self._verifier.verify_quorum(signed, body_type, Quorum.from_roster(self._ledger.view.roster))
-            return True
-        return False
+        quorum = Quorum.from_roster(self._ledger.view.roster)
+        try:
+            self._verifier.verify_quorum(signed, body_type, quorum)
+        except MissingQuorumError:
+            return self._has_renewed_quorum(signed, quorum)
+        return True
+
+    def _has_renewed_quorum(self, signed: Signed, quorum: Quorum) -> bool:
+        """A roster that was reverted to before a renewal lacks the signers' certificates. A signature of this replica's
+        own later key shows that revert, and the other signers then count by member ID."""
+        signer_ids, is_reverted = set(), False
+        for signature in (Signature(signed.certificate, signed.signature), *signed.cosignatures):
+            with contextlib.suppress(IntegrityError):
+                signer_ids.add(self._verifier.verify_signature(signed, signature, quorum.role).member_id)
+                is_reverted |= is_renewal_of(signature.certificate, self._own_certificate)
+        return is_reverted and len(signer_ids & quorum.fingerprints.keys()) >= quorum.threshold
 
     def _is_known_head(self, head: Head) -> bool:
         """The admin has accepted the loss of an earlier epoch's versions, unless this epoch can reuse their numbers."""

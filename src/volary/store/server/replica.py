@@ -148,7 +148,7 @@ class Replica:
             self.peers,
             lambda bodies: self.confirmations.answer_statements(bodies),
         )
-        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier)
+        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier, self.signer.certificate)
         self.lost_rosters = LostRosterReceiver(ledger, blobs, self.membership, self.verifier)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
