@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tests.operations.test_verification import alter_versions
 from tests.support.ports import reserve_port_offset
-from tests.support.trainers import create_trainer_config
 from volary.configuration import load_config
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import load_model_with_metadata, save_model_with_metadata
@@ -121,13 +120,3 @@ def test_successor_of_an_untrained_model_has_weight_decay(cluster, run_volary, f
     Path("schema.toml").write_text('numeric_columns = ["amount", "distance"]')
     run_volary("export admin.toml head.safetensors")
     assert fetch_successor_decay("--schema schema.toml")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer selects its weight decay only at its start")
-@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
-def test_trainers_agree_on_weight_decay_if_release_0_6_commits_version_1(cluster, monkeypatch):
-    config = create_trainer_config(cluster)
-    _, _, has_initial_decay = asyncio.run(fetch_specification(config))
-    alter_versions(monkeypatch, {1}, set_rule_version_6)
-    cluster.call(cluster.commit_versions())
-    assert asyncio.run(fetch_specification(config))[2] == has_initial_decay

@@ -17,6 +17,7 @@ from volary.protocol.messages import Witness
 pytestmark = pytest.mark.integration
 
 WRONG_CLOCK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="seal times locate the divergence")
+NO_HASH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness has no hash of a surviving number")
 
 
 @pytest.fixture
@@ -131,8 +132,9 @@ def test_number_that_was_used_again_under_a_slow_clock_names_no_model(store, mon
     assert list_exportable_versions(store, 2) == [1]
 
 
-def test_witness_after_the_restore_withdraws_the_numbers_that_were_used_again(store):
-    witness = lose_versions(store, 2)
+@pytest.mark.parametrize("lost_count", [2, 3, pytest.param(4, marks=NO_HASH)])
+def test_witness_after_the_restore_withdraws_the_numbers_that_were_used_again(store, lost_count):
+    witness = lose_versions(store, lost_count)
     store.call(store.commit_versions(2))
     store.call(restore_store(store))
     present_witness(store, witness)

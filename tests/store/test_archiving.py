@@ -308,6 +308,18 @@ async def test_packed_chain_is_archived_once_the_roster_requires_certificates(tm
         assert await read_history(cluster.admin, 15) == history
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a segment holds only manifests and records")
+async def test_roster_of_archived_versions_leaves_the_hot_set(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        replica = cluster.replicas[0]
+        await change_roster(cluster, lambda roster: roster)
+        roster_hash = (await replica.ledger.refresh()).roster_hash
+        await change_roster(cluster, lambda roster: roster)
+        await cluster.advance_head(7)
+        await wait_until_archived(cluster, *await cluster.admin.get_manifests(3, 3))
+        assert replica.blobs.directory.select_missing(BlobKind.CHAIN, [roster_hash])
+
+
 async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_path, monkeypatch):
     async with ModelCluster(tmp_path, RETENTION, 3) as cluster:
         with monkeypatch.context() as patch:
