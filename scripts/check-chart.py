@@ -32,7 +32,7 @@ TRAINERS = ("trainer-1", "trainer-2")
 ADDRESSES = {
     f"{bank}-{name}": f"10.77.0.{10 * index + offset}"
     for index, bank in enumerate(BANKS, 1)
-    for offset, name in enumerate(("store", *TRAINERS))
+    for offset, name in enumerate(("store", "storage", *TRAINERS))
 }
 CLONE_NEWNET = 0x40000000
 
@@ -57,6 +57,7 @@ def render_chart(bank, is_maintenance):
     values = {
         "image": "volary",
         "replica": {"enabled": True, "maintenance": is_maintenance, "secretName": bank},
+        "storage": {"enabled": True, "secretName": bank},
         "replicaUrls": [f"https://{ADDRESSES[f'{name}-store']}:7443" for name in BANKS],
         "trainers": {name: {"secretName": bank, "dataClaimName": "records"} for name in TRAINERS},
         "trainerDefaults": {"config": '[data]\npath = "/data"\n[schedule]\nwork_period_seconds = 2'},
@@ -202,7 +203,14 @@ def check_pods(start_pod):
     wait_for_probes(replicas := start_replicas(BANKS[:1]) + replicas[1:], "readiness")
     wait_for_new_versions()
     print("A frozen replica fails its liveness probe, and one with an empty data volume rejoins.")
-    assert {pod.stop_pod() for pod in trainers + replicas} == {0}
+    for bank in BANKS:
+        url = f"https://{ADDRESSES[f'{bank}-storage']}:7444"
+        run_volary(f"consortium add admin/admin.toml --bank {bank} {bank}/storage.csr --role storage --url {url}")
+    wait_for_probes(storage_nodes := [start_pod(f"{bank}-storage") for bank in BANKS], "readiness")
+    wait_until(lambda: json.loads(run_volary("status admin/admin.toml --json"))["storage"]["is_active"])
+    wait_for_new_versions()
+    print("Three storage nodes join, and versions still commit.")
+    assert {pod.stop_pod() for pod in trainers + storage_nodes + replicas} == {0}
     for bank in BANKS:
         shutil.rmtree(f"volumes/{bank}-store/data")
         assert initialize_replica(bank).startswith("Nothing was changed")

@@ -10,6 +10,7 @@ from tests.operations.test_references import ROOT, list_commands
 from volary.cli.main import create_app
 from volary.configuration import load_config
 from volary.fraud.training.node import TrainConfig
+from volary.storage.config import StorageConfig
 from volary.store.config import StoreConfig
 
 TEMPLATES = "".join(path.read_text() for path in sorted((ROOT / "deploy/helm/volary/templates").iterdir()))
@@ -27,7 +28,7 @@ def test_every_command_is_valid_and_none_initializes_a_store():
             path_index = next(index for index, item in enumerate(arguments) if item.startswith("/etc/volary/"))
             names.add(name := " ".join(arguments[:path_index]))
             commands[name].make_context(name, arguments[path_index:])
-    assert names == {"volary store run", "volary store probe", "volary train"}
+    assert names == {"volary store run", "volary store probe", "volary storage run", "volary train"}
 
 
 def test_replica_that_waits_for_its_peers_is_reachable_and_is_not_restarted():
@@ -37,7 +38,11 @@ def test_replica_that_waits_for_its_peers_is_reachable_and_is_not_restarted():
 
 @pytest.mark.parametrize(
     ("name", "config_type", "addition"),
-    [("replicaConfig", StoreConfig, "[retention]"), ("trainerConfig", TrainConfig, '[data]\npath = "/data"')],
+    [
+        ("replicaConfig", StoreConfig, "[retention]"),
+        ("storageConfig", StorageConfig, "step_thread_count = 2"),
+        ("trainerConfig", TrainConfig, '[data]\npath = "/data"'),
+    ],
 )
 def test_generated_configuration_loads(tmp_path, name, config_type, addition):
     text = get_definition(name).replace('{{ include "volary.credentials" . }}', get_definition("credentials"))

@@ -34,7 +34,29 @@ replica:
   nodeSelector: {}
   tolerations: []
 
-# The trainers' `replica_urls`.
+storage:
+  enabled: false
+  # A Secret with the keys authority.crt, storage.crt, storage.key and storage.roster.
+  secretName: ""
+  # For a successor model, the name of its roster file, which replaces storage.roster.
+  rosterFile: ""
+  # Further keys of storage.toml, as TOML text.
+  config: ""
+  storageClassName: ""
+  dataSize: 200Gi
+  service:
+    type: ClusterIP
+    # The port of this node's `url` in the roster.
+    port: 7444
+    annotations: {}
+    loadBalancerSourceRanges: []
+  resources:
+    requests: {cpu: "4", memory: 4Gi}
+  env: []
+  nodeSelector: {}
+  tolerations: []
+
+# The `replica_urls` of the trainers and the storage node.
 replicaUrls: []
 
 # By name. Each entry overrides keys of trainerDefaults. Together they share their downloads through relays.
