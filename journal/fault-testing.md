@@ -307,6 +307,20 @@ acknowledgement of one in version 28. The replicas' logs showed that the two tra
 the reverse. A tolerance would also hide real skips. The report instead estimates each machine's offset from its first reads of
 the versions, which gave 281 ms. The same record then has no violation.
 
+### Runs of releases 0.6.0 and 0.7.0
+
+Promises 1, 2, 3 and 5 held in these runs of release 0.6.0. The gap counts only time with a majority up.
+
+| Scenario | Parameters | Machines | Faults at nodes | Acknowledged updates | Longest commit gap |
+|---|---|---|---|---|---|
+| `faults.toml` | 100k | 1 | 93 | 41,232 | 10.2 s |
+| `random_faults.toml`, seeds 9101 and 9102 | 100k | 1 | 73 | 16,305 | 13.8 s |
+| `full_size_faults.toml`, with [power loss at all replicas](#power-loss-at-50m-parameters) | 50M | 10 | 64 | 1,980 | 27.9 s |
+
+Release 0.7.0 kept them on one machine in `full_size_faults.toml`, at 50M parameters but cut to 20 trainers: 45 faults, 690 acknowledged updates and
+a longest gap of 17.2 s. That run still exited with 1, since two replicas with corrupt blobs were `ready` only 77 s after the fault's end, and
+the test bed allows 60 s. They [served meanwhile](bugs/repair-outlasts-the-recovery-timeout.md). At 20M parameters, the scenario passes.
+
 ## The scenarios
 
 | Scenario | Content | Needs |
