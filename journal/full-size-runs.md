@@ -1,4 +1,12 @@
-# Full-size runs of release 0.6.0
+# Full-size runs
+
+## Release 0.8.0
+
+The question: do the time to 80% of central and the promises hold with 1,200 real trainers at 50M parameters, also through a power loss
+and a wrong clock at replicas? The trainers need 1.1 TB of memory, so one machine cannot answer it. Five small machines first show whether
+a launcher resumes after a real power loss and a real clock step, which network namespaces cannot.
+
+## Release 0.6.0
 
 These runs have not been repeated with rule version 7, which [learns more slowly](../docs/robustness.md#cost-without-attackers). Bold marks a missed target.
 

@@ -200,6 +200,7 @@ class _Run:
                     monitor = await self._run_cluster(cluster)
                 if not baselines.done():
                     self._console.print("Waiting for the baselines to finish training.")
+        monitor.evaluate_banks()
         monitor.save_model(self._paths.model)
         return Measurements(
             record=RunRecord(read_history(self._paths.history), monitor.chain),
@@ -216,7 +217,7 @@ class _Run:
         spec = ProcessSpec(
             name="baselines",
             entry_point="volary.testbed.cluster.baseline_process:write_baselines",
-            arguments=(str(self._paths.directory),),
+            arguments=(str(self._paths.directory), msgspec.json.encode(self._scenario).decode()),
             log_path=str(self._paths.get_log_path("baselines")),
             niceness=_LOWEST_PRIORITY,
         )

@@ -30,7 +30,7 @@ from volary.testbed.checking.history import (
 )
 from volary.testbed.data.workload import Workload
 from volary.testbed.models import create_model
-from volary.testbed.models.metrics import ModelMetrics, measure_model
+from volary.testbed.models.metrics import ModelMetrics, add_bank_auprcs, measure_model
 
 MONITOR_ID = "testbed/monitor"
 
@@ -118,6 +118,13 @@ class ChainMonitor:
         if not self.evaluations or self.evaluations[-1].version < version:
             metrics = await asyncio.to_thread(self._evaluate_values, self.values.copy())
             self.evaluations.append(Evaluation(version, metrics))
+
+    def evaluate_banks(self) -> None:
+        """Add the banks' own test sets to the last evaluation, which must be that of the newest version."""
+        with self._evaluation_lock:
+            self._model.write_values(self.values)
+            metrics = add_bank_auprcs(self.evaluations[-1].metrics, self._model, self._workload.bank_tests)
+        self.evaluations[-1] = Evaluation(self.version, metrics)
 
     def save_model(self, path: Path) -> None:
         metadata = {APPLICATION_KEY: self._model.application.decode(), VERSION_KEY: str(self.version)}

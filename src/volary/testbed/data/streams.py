@@ -81,7 +81,7 @@ class Streams:
 def load_streams(
     generator: SyntheticGenerator,
     consortium: Consortium,
-    trainers_per_bank: int,
+    trainers_per_bank: int | Sequence[int],
     slow_banks: Sequence[int],
     sizes: SampleSizes | None = None,
     cache_directory: Path = CACHE_DIRECTORY,
@@ -89,14 +89,15 @@ def load_streams(
     """`slow_banks` are those of `generator`. A cache entry takes about 500 MB, and may be deleted at any time."""
     sizes, bank_count = sizes or SampleSizes(), generator.bank_count
     fast_banks = [bank for bank in range(bank_count) if bank not in slow_banks] or list(range(bank_count))
-    class_counts = _count_records(generator, consortium, trainers_per_bank, fast_banks)
-    bank_counts = class_counts.reshape(bank_count, trainers_per_bank, 2).sum(axis=1)
+    trainer_banks = np.arange(bank_count).repeat(trainers_per_bank)
+    class_counts = _count_records(generator, consortium, trainer_banks, fast_banks)
+    bank_counts = np.stack([class_counts[trainer_banks == bank].sum(axis=0) for bank in range(bank_count)])
     shares = (class_counts / class_counts.sum(axis=0) + 1 / len(class_counts)) / 2
     sample_counts = np.minimum(np.ceil(shares * sizes.training), class_counts)
     test_counts = np.ceil(bank_counts / bank_counts.sum(axis=0) * sizes.test)
     bank_test_counts = np.ceil(np.full((bank_count, 2), sizes.bank_tests) / bank_count)
     row_counts = np.concatenate([sample_counts, test_counts, bank_test_counts]).astype(np.int64)
-    banks = np.concatenate([np.arange(bank_count).repeat(trainers_per_bank), *[np.arange(bank_count)] * 2])
+    banks = np.concatenate([trainer_banks, *[np.arange(bank_count)] * 2])
     unusual_banks = UnusualBanks.select(generator.seed, fast_banks)
 
     key = blake3(repr((type(generator).__name__, generator.seed, [*slow_banks], row_counts.tolist())).encode())
@@ -123,19 +124,20 @@ def load_streams(
 
 
 def _count_records(
-    generator: SyntheticGenerator, consortium: Consortium, trainers_per_bank: int, fast_banks: Sequence[int]
+    generator: SyntheticGenerator, consortium: Consortium, trainer_banks: NDArray[np.int64], fast_banks: Sequence[int]
 ) -> Counts:
-    banks = range(generator.bank_count)
-    factors = [[generator.draw_size_factor(bank, index) for index in range(trainers_per_bank)] for bank in banks]
+    banks, bank_sizes = range(generator.bank_count), np.bincount(trainer_banks)
+    factors = [generator.draw_size_factor(bank, index) for bank in banks for index in range(bank_sizes[bank])]
     counts = (MEAN_RECORD_COUNT * np.array(factors)).clip(*RECORD_COUNT_RANGE)
     if consortium is Consortium.UNEVEN and len(banks) > 1:
         large_count = min(LARGE_BANK_COUNT, math.ceil(len(banks) / 10))
-        is_large = np.isin(banks, sorted(fast_banks, key=lambda bank: -counts[bank].sum())[:large_count])
+        bank_totals = np.bincount(trainer_banks, counts)
+        is_large = np.isin(trainer_banks, sorted(fast_banks, key=lambda bank: -bank_totals[bank])[:large_count])
         counts[~is_large] = np.sqrt(counts[~is_large] * RECORD_COUNT_RANGE[0])
         large_total = counts[~is_large].sum() * LARGE_BANK_RECORD_SHARE / (1 - LARGE_BANK_RECORD_SHARE)
         counts[is_large] = large_total / counts[is_large].size
-    rates = np.array([generator.get_fraud_rate(bank) for bank in banks])[:, None]
-    return np.stack([counts * (1 - rates), counts * rates], axis=-1).reshape(-1, 2).round().astype(np.int64)
+    rates = np.array([generator.get_fraud_rate(bank) for bank in banks])[trainer_banks]
+    return np.stack([counts * (1 - rates), counts * rates], axis=-1).round().astype(np.int64)
 
 
 def _write_rows(

@@ -1,7 +1,7 @@
 """The data of a run: synthetic or from a directory of Parquet files, encoded once and memory-mapped by each trainer."""
 
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -17,14 +17,21 @@ from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.data.dataset_files import save_dataset
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
+from volary.testbed.data.streams import SampleSizes, Streams, load_streams
 from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.models import ModelSettings, create_model
+from volary.testbed.models.baselines import Baselines, compute_baselines, compute_stream_baselines
 from volary.testbed.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology, create_topology
 from volary.testbed.synthetic import SkewedGenerator, create_generator
 
 TEST_FILE_NAME = "test.parquet"
+
+_STREAM_TRAINING_FRAUD_SHARE = 0.25
+_STREAM_TEST_FRAUD_SHARE = 0.02
+_STREAM_BANK_TEST_ROW_COUNTS = (5000, 200)
+"""Of each bank, by label."""
 
 
 @dataclass(frozen=True)
@@ -43,7 +50,26 @@ class Workload:
     """The index in `topology.trainers_by_bank` of each test row's bank. A test file does not name it."""
     load_late_rows: Callable[[str], Dataset] | None = None
     record_counts: dict[str, int] = dataclasses.field(default_factory=dict)
-    """Of the trainers whose data `save_workload` has read."""
+    """Of all streams, or of the trainers whose data has been read."""
+    streams: Streams | None = None
+    """If set, the trainers' data and `test_data` are its samples."""
+
+    @property
+    def bank_tests(self) -> Sequence[Dataset]:
+        return self.streams.bank_tests if self.streams else ()
+
+    def train_baselines(self) -> Baselines:
+        """Every trainer's data counts, with its true labels."""
+        banks, settings = self.topology.trainers_by_bank, self.model_settings
+        if self.streams is not None:
+            bank_sizes = {bank: len(trainer_ids) for bank, trainer_ids in banks.items()}
+            return compute_stream_baselines(settings, self.streams, bank_sizes, self.pattern_frauds)
+        loaders = [self.load_trainer_data, *filter(None, [self.load_late_rows])]
+        datasets = {
+            bank: concatenate_datasets([load_rows(trainer_id) for load_rows in loaders for trainer_id in trainer_ids])
+            for bank, trainer_ids in banks.items()
+        }
+        return compute_baselines(settings, datasets, self.test_data, self.pattern_frauds, self.test_banks)
 
     def count_records(self, trainer_id: str) -> int:
         return self.record_counts.get(trainer_id) or len(self.load_trainer_data(trainer_id))
@@ -72,16 +98,46 @@ def _create_model_settings(scenario: Scenario, schema: FeatureSchema) -> ModelSe
     )
 
 
+def _get_sample_sizes(scenario: Scenario) -> SampleSizes:
+    def split_classes(row_count: int, fraud_share: float) -> tuple[int, int]:
+        return round(row_count * (1 - fraud_share)), round(row_count * fraud_share)
+
+    data, banks = scenario.data, scenario.banks
+    legitimate_count, fraud_count = _STREAM_BANK_TEST_ROW_COUNTS
+    return SampleSizes(
+        training=split_classes(data.mean_record_count * banks.trainer_count, _STREAM_TRAINING_FRAUD_SHARE),
+        test=split_classes(data.test_record_count, _STREAM_TEST_FRAUD_SHARE),
+        bank_tests=(banks.count * legitimate_count, banks.count * fraud_count),
+    )
+
+
 def _generate_workload(scenario: Scenario) -> Workload:
     topology = create_topology(scenario)
     banks = list(topology.trainers_by_bank)
+    slow_banks = [banks.index(bank) for bank in topology.slow_banks]
     generator = create_generator(
         scenario.data.generator,
         seed=scenario.seed,
         bank_count=len(banks),
-        slow_banks=[banks.index(bank) for bank in topology.slow_banks],
+        slow_banks=slow_banks,
         mean_record_count=scenario.data.mean_record_count,
     )
+
+    pattern_frauds = generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else None
+    if scenario.data.stream:
+        bank_sizes = list(map(len, topology.trainers_by_bank.values()))
+        streams = load_streams(generator, scenario.data.stream, bank_sizes, slow_banks, _get_sample_sizes(scenario))
+        return Workload(
+            topology=topology,
+            model_settings=_create_model_settings(scenario, add_statistics(generator.schema, streams.samples)),
+            test_data=streams.test,
+            load_trainer_data=dict(zip(topology.trainer_ids, streams.samples, strict=True)).__getitem__,
+            pattern_frauds=pattern_frauds,
+            rare_patterns=generator.rare_patterns,
+            target_pattern=generator.common_patterns[0],
+            record_counts=dict(zip(topology.trainer_ids, streams.record_counts, strict=True)),
+            streams=streams,
+        )
 
     def find_indices(trainer_id: str) -> tuple[int, int]:
         bank = get_bank(trainer_id)
@@ -102,7 +158,7 @@ def _generate_workload(scenario: Scenario) -> Workload:
         test_banks=generator.get_test_banks(scenario.data.test_record_count),
         load_trainer_data=load_trainer_data,
         load_late_rows=load_late_rows if scenario.data.late_pattern_seconds else None,
-        pattern_frauds=generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else None,
+        pattern_frauds=pattern_frauds,
         rare_patterns=generator.rare_patterns,
         target_pattern=generator.common_patterns[0],
     )
@@ -116,6 +172,8 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
 
     if scenario.data.late_pattern_seconds:
         raise InputError("`data.late_pattern_seconds` needs synthetic data, not a data directory")
+    if scenario.data.stream:
+        raise InputError("`data.stream` needs synthetic data, not a data directory")
     paths = find_trainer_files(directory)
     if not (directory / TEST_FILE_NAME).is_file():
         raise InputError(f"{directory} has no {TEST_FILE_NAME}")
@@ -151,7 +209,7 @@ def save_workload(workload: Workload, paths: RunPaths) -> None:
 
 def save_trainer_data(workload: Workload, paths: RunPaths, trainer_id: str) -> Dataset:
     dataset = workload.load_trainer_data(trainer_id)
-    workload.record_counts[trainer_id] = len(dataset)
+    workload.record_counts.setdefault(trainer_id, len(dataset))
     save_dataset(paths.get_dataset_directory(trainer_id), dataset)
     if workload.load_late_rows is not None and len(late_rows := workload.load_late_rows(trainer_id)):
         save_dataset(paths.late_rows / trainer_id, late_rows)

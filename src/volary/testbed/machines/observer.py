@@ -103,6 +103,7 @@ async def observe_run(plan: Plan, cluster: Cluster, result: MachineResult, conso
             if not monitor.chain:
                 raise LaunchError(f"the store served no version 0: check the replicas and port {plan.placement.port}")
             await monitor.wait_for_evaluations()
+    monitor.evaluate_banks()
     monitor.save_model(cluster.paths.model)
     result.chain, result.evaluations = shorten_update_ids(monitor.chain), monitor.evaluations
 

@@ -142,7 +142,7 @@ def _save_fraud_sample(workload: Workload, directory: Path) -> None:
     parts = []
     for trainer_id in workload.topology.trainer_ids:
         dataset = workload.load_trainer_data(trainer_id)
-        workload.record_counts[trainer_id] = len(dataset)
+        workload.record_counts.setdefault(trainer_id, len(dataset))
         parts.append(dataset.select_rows(dataset.labels))
     frauds, rng = concatenate_datasets(parts), np.random.default_rng(workload.model_settings.seed)
     save_dataset(directory, frauds.select_rows(np.sort(rng.permutation(len(frauds))[:_MAX_FRAUD_ROW_COUNT])))

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from volary.files import write_file_atomically
-from volary.fraud.input.dataset import concatenate_datasets
 from volary.testbed.checking.history import (
     AckEvent,
     FaultEndEvent,
@@ -27,7 +26,7 @@ from volary.testbed.checking.record import RunRecord
 from volary.testbed.cluster.cluster import get_link_rates
 from volary.testbed.machines.plan import Plan, load_plan
 from volary.testbed.machines.results import MachineResult, extract_logs, read_results, restore_update_ids
-from volary.testbed.models.baselines import Baselines, compute_baselines
+from volary.testbed.models.baselines import Baselines
 from volary.testbed.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import Measurements, Report
 from volary.testbed.runner import create_start_event, write_report
@@ -36,17 +35,8 @@ from volary.testbed.runner import create_start_event, write_report
 def load_baselines(prepared_directory: Path) -> Baselines:
     """Train the baselines unless `prepared_directory` holds their metrics already."""
     if not (path := prepared_directory / "baselines.json").exists():
-        plan = load_plan(prepared_directory)
-        workload = plan.load_workload()
-        loaders = [workload.load_trainer_data, *filter(None, [workload.load_late_rows])]
-        datasets = {
-            bank: concatenate_datasets([load_rows(member_id) for load_rows in loaders for member_id in member_ids])
-            for bank, member_ids in workload.topology.trainers_by_bank.items()
-        }
         with threadpool_limits(1):
-            baselines = compute_baselines(
-                workload.model_settings, datasets, workload.test_data, workload.pattern_frauds, workload.test_banks
-            )
+            baselines = load_plan(prepared_directory).load_workload().train_baselines()
         write_file_atomically(path, msgspec.json.encode(baselines))
     return msgspec.json.decode(path.read_bytes(), type=Baselines)
 

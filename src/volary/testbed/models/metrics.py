@@ -1,5 +1,7 @@
 """The test metrics of any model."""
 
+from collections.abc import Sequence
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -34,6 +36,12 @@ def measure_model(
         pattern_recalls = compute_metrics(scores, concatenate_datasets([test, pattern_frauds])).pattern_recalls
         metrics = msgspec.structs.replace(metrics, pattern_recalls=pattern_recalls)
     return ModelMetrics(**msgspec.structs.asdict(metrics), bank_auprcs=bank_auprcs)
+
+
+def add_bank_auprcs(metrics: ModelMetrics, model: Model, bank_tests: Sequence[Dataset]) -> ModelMetrics:
+    """`bank_tests` has a separate test set for each bank, or is empty."""
+    auprcs = {bank: measure_auprc(model.compute_scores(rows), rows) for bank, rows in enumerate(bank_tests)}
+    return msgspec.structs.replace(metrics, bank_auprcs=metrics.bank_auprcs | auprcs)
 
 
 def _measure_banks(scores: FloatArray, labels: NDArray[np.bool_], banks: NDArray[np.int64]) -> dict[int, float]:

@@ -15,6 +15,7 @@ from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
+from volary.testbed.data.streams import Consortium
 from volary.testbed.models import REFERENCE_MODEL
 from volary.testbed.scenario.faults import NAMESPACE_KINDS, FaultSpec, RandomFaults, Target, needs_unsharded_store
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
@@ -114,6 +115,8 @@ class DataSection(Section, frozen=True, kw_only=True):
     """Synthetic data, unless the run has a data directory."""
 
     generator: str = "clusters"
+    stream: Consortium | None = None
+    """Trainers declare 1 to 40 million records, and hold weighted samples of `mean_record_count` rows on average."""
     mean_record_count: RowCount = DEFAULT_MEAN_RECORD_COUNT
     test_record_count: RowCount = 100_000
     late_pattern_seconds: Duration | None = None
@@ -122,6 +125,8 @@ class DataSection(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.generator not in GENERATORS:
             raise ValueError(f"`generator` is {self.generator!r}, expected one of {sorted(GENERATORS)}")
+        if self.stream and self.late_pattern_seconds:
+            raise ValueError("`stream` and `late_pattern_seconds` are both set, expected at most one")
 
 
 class ParameterSection(Section, frozen=True, kw_only=True):
