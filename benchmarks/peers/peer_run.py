@@ -43,7 +43,7 @@ def load_target_auprc(request, paths):
     with cache_path.open("ab") as cache_file:
         fcntl.flock(cache_file, fcntl.LOCK_EX)
         if not cache_path.stat().st_size:
-            write_baselines(str(paths.directory))
+            write_baselines(str(paths.directory), msgspec.json.encode(request.scenario).decode())
             cache_file.write(paths.baselines.read_bytes())
     return TARGET_SHARE * msgspec.json.decode(cache_path.read_bytes(), type=Baselines).central.auprc
 

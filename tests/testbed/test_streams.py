@@ -1,8 +1,13 @@
+import msgspec
 import numpy as np
 import pytest
 
+from volary.testbed.data.dataset_files import map_dataset
 from volary.testbed.data.streams import RECORD_COUNT_RANGE, Consortium, SampleSizes, load_streams
 from volary.testbed.data.unusual_banks import OWN_PATTERN
+from volary.testbed.data.workload import create_workload, save_workload
+from volary.testbed.output import RunPaths
+from volary.testbed.scenario.spec import Scenario
 from volary.testbed.synthetic import create_generator
 
 BANK_COUNT, TRAINERS_PER_BANK, SLOW_BANKS = 20, 2, range(15, 20)
@@ -57,3 +62,23 @@ def test_unusual_records_occur_at_one_bank_each(streams):
 def test_cache_gives_the_same_rows(streams, tmp_path):
     for _ in range(2):
         np.testing.assert_array_equal(load_small_streams(tmp_path).test.numeric, streams.test.numeric)
+
+
+def test_scenario_with_streams_declares_their_records_and_saves_weighted_samples(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    settings = {
+        "duration_seconds": 1,
+        "banks": {"count": 4, "trainer_count": 13},
+        "data": {"generator": "payments", "stream": "skewed", "mean_record_count": 400, "test_record_count": 1000},
+    }
+    workload, paths = create_workload(msgspec.convert(settings, Scenario)), RunPaths(tmp_path)
+    paths.state.mkdir()
+    save_workload(workload, paths)
+    class_counts = dict(zip(workload.topology.trainer_ids, workload.streams.class_counts, strict=True))
+    for trainer_id, (legitimate_count, fraud_count) in class_counts.items():
+        assert workload.count_records(trainer_id) == legitimate_count + fraud_count >= RECORD_COUNT_RANGE[0] - 1
+        rows = map_dataset(paths.get_dataset_directory(trainer_id))
+        assert compute_fraud_odds(rows) == pytest.approx(fraud_count / legitimate_count)
+    for trainer_ids, rows in zip(workload.topology.trainers_by_bank.values(), workload.bank_tests, strict=True):
+        legitimate_count, fraud_count = sum(map(class_counts.get, trainer_ids))
+        assert compute_fraud_odds(rows) == pytest.approx(fraud_count / legitimate_count)

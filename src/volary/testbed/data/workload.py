@@ -17,10 +17,11 @@ from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.data.dataset_files import save_dataset
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
-from volary.testbed.data.streams import SampleSizes, Streams, load_streams
+from volary.testbed.data.stream_baselines import compute_stream_baselines
+from volary.testbed.data.streams import Consortium, SampleSizes, Streams, load_streams
 from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.models import ModelSettings, create_model
-from volary.testbed.models.baselines import Baselines, compute_baselines, compute_stream_baselines
+from volary.testbed.models.baselines import Baselines, compute_baselines
 from volary.testbed.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology, create_topology
@@ -126,7 +127,8 @@ def _generate_workload(scenario: Scenario) -> Workload:
     pattern_frauds = generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else None
     if scenario.data.stream:
         bank_sizes = list(map(len, topology.trainers_by_bank.values()))
-        streams = load_streams(generator, scenario.data.stream, bank_sizes, slow_banks, _get_sample_sizes(scenario))
+        consortium = Consortium(scenario.data.stream)
+        streams = load_streams(generator, consortium, bank_sizes, slow_banks, _get_sample_sizes(scenario))
         return Workload(
             topology=topology,
             model_settings=_create_model_settings(scenario, add_statistics(generator.schema, streams.samples)),

@@ -15,7 +15,6 @@ from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
-from volary.testbed.data.streams import Consortium
 from volary.testbed.models import REFERENCE_MODEL
 from volary.testbed.scenario.faults import NAMESPACE_KINDS, FaultSpec, RandomFaults, Target, needs_unsharded_store
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
@@ -115,7 +114,7 @@ class DataSection(Section, frozen=True, kw_only=True):
     """Synthetic data, unless the run has a data directory."""
 
     generator: str = "clusters"
-    stream: Consortium | None = None
+    stream: Literal["skewed", "uneven"] | None = None
     """Trainers declare 1 to 40 million records, and hold weighted samples of `mean_record_count` rows on average."""
     mean_record_count: RowCount = DEFAULT_MEAN_RECORD_COUNT
     test_record_count: RowCount = 100_000
