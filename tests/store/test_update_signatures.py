@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import AGGREGATOR_ID, Cluster
 from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
+from volary.client.store_client import StoreClient
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
@@ -57,7 +58,12 @@ async def test_only_false_signatures_at_a_majority_make_a_version_wrong(tmp_path
 
     async with Cluster(tmp_path, replica_count=3) as cluster:
         await cluster.commit_versions()
-        client = await cluster.connect(AGGREGATOR_ID)
+        # A forwarder's URL is no fourth replica.
+        urls = (*cluster.urls, cluster.urls[2].replace("127.0.0.1", "localhost"))
+        config = replace(cluster.get_client_config(AGGREGATOR_ID), replica_urls=urls)
+        client = await cluster.enter_async_context(StoreClient(config))
+        await client.get_roster()
+        assert len(client.replicas.urls) == 4
         assert await recompute_version("false", "false", "intact") is None
         with pytest.raises(RefusalError) as raised:
             await recompute_version("false", "missing", "missing")

@@ -21,9 +21,9 @@ async def verify_update_signature(client: StoreClient, seal: Seal, update_id: st
     if _is_signed(client, update_id, header.trainer, envelope):
         return
     copies = await client.get_update_copies(update_id)
-    if any(_is_signed(client, update_id, header.trainer, copy) for copy in copies):
+    if any(_is_signed(client, update_id, header.trainer, copy) for copy in copies if copy):
         return
-    if len(copies) <= len(client.replicas.urls) // 2:
+    if 2 * sum(map(bool, copies)) <= len(copies):
         raise RefusalError(Reason.NOT_RETAINED, "no reachable replica has every update with its trainer's signature")
     raise ForgedUpdateError(f"update {update_id} has no valid signature of {header.trainer}")
 

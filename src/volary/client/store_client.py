@@ -53,7 +53,7 @@ from volary.protocol.messages import (
     Witness,
 )
 from volary.protocol.outcome_tree import compute_outcome_root
-from volary.protocol.roster import Role, Roster, Signed, decode_roster
+from volary.protocol.roster import Member, Role, Roster, Signed, decode_roster
 from volary.protocol.statements import (
     CertifiedSnapshot,
     ModelCertificate,
@@ -371,18 +371,24 @@ class StoreClient:
         rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
         return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
 
-    async def get_update_copies(self, update_id: str) -> list[bytes]:
-        """Return the envelope from each replica that answers with it. Copies can differ in their signature."""
+    async def get_update_copies(self, update_id: str) -> list[bytes | None]:
+        """Return each replica's envelope, or None if it answers with none. Copies can differ in their signature.
 
-        async def read_copy(url: str) -> bytes | None:
-            try:
-                data = await self._read_path(url, f"/v1/blobs/{BlobKind.UPDATE}/{update_id}")
-                verify_blob(BlobKind.UPDATE, update_id, data)
-            except (IntegrityError, RefusalError, UnavailableError):
-                return None
-            return data
+        A replica is identified by its certificate, since a forwarder gives it a second URL.
+        """
 
-        return list(filter(None, await asyncio.gather(*map(read_copy, self.replicas.urls))))
+        async def read_copy(member: Member) -> bytes | None:
+            request = Request("GET", f"/v1/blobs/{BlobKind.UPDATE}/{update_id}")
+            request.server_fingerprints = member.fingerprints
+            for url in sorted(self.replicas.urls, key=lambda url: url != member.url):
+                with contextlib.suppress(IntegrityError, RefusalError, UnavailableError):
+                    data = await self._transport.send_request(url, request, self.replicas.get_abort_timeout())
+                    verify_blob(BlobKind.UPDATE, update_id, data)
+                    return data
+            return None
+
+        roster, _ = await self.get_roster()
+        return await asyncio.gather(*map(read_copy, roster.select_members(Role.REPLICA).values()))
 
     async def get_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
