@@ -83,6 +83,8 @@ Lookups in runs of real size on slow storage were not measured, nor was the effe
 Archiving the upgraded store's 12 segments took 108 s, with one call of a thread per record. A block's records are now read in one call, which was not timed again.
 
 A routine audit's cost follows the outcomes since the last one: a day at the target rate is 3 minutes of the auditor's CPU time, and 7 minutes at this machine's pace, which misses the 5.
+Without the network, 150 synthetic versions of 2,000 outcomes take 3.3 µs of CPU time per outcome, or 72 s for a day: 0.4 µs to unpack and hash, 0.2 to decode,
+1.6 for the checks and the insert into SQLite, and 1.1 for its sort. So the checks are under half of the auditor's 8 µs, and were left unchanged.
 
 ## What failed
 
