@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.support.evaluation import Combiner
-from volary.evaluation.combination import compute_winsorized_mean
+from volary.evaluation.combination import compute_trimmed_mean
 from volary.evaluation.rollbacks import add_surviving_candidate, apply_rollbacks
 from volary.evaluation.state import decode_state
 from volary.evaluation.tracking import MAX_UNCONFIRMED_FALL
@@ -70,7 +70,27 @@ def test_uneven_refreshes_and_a_liar_raise_no_alarm_and_every_figure_is_within_t
 
 
 def test_figure_follows_a_refresh_at_two_of_five_banks():
-    assert compute_winsorized_mean([0.4, 0.4, 0.9, 0.9, 0.9], [400] * 5, 1) == pytest.approx(0.7)
+    assert compute_trimmed_mean([0.4, 0.4, 0.9, 0.9, 0.9], 1) == pytest.approx((2.2 / 3, 2.2 / 3 - 0.65))
+
+
+@pytest.mark.parametrize(("bank_count", "max_liar_count"), [(3, 0), (3, 1), (12, 1), (21, 10), (100, 10)])
+def test_mean_of_the_honest_reports_is_within_the_margin_of_the_figure(bank_count, max_liar_count):
+    rng = np.random.default_rng(0)
+    for _ in range(50):
+        auprcs, liar_count = rng.beta(2, 1, bank_count), rng.integers(max_liar_count + 1)
+        auprcs[:liar_count] = rng.choice([0, 1, rng.random()])
+        figure = Consortium(bank_count, max_liar_count).evaluate_versions(auprcs).best
+        assert abs(figure.auprc - auprcs[liar_count:].mean()) <= figure.auprc_margin + 1e-4
+        assert figure.auprc_margin <= max_liar_count / (bank_count - max_liar_count) * np.ptp(auprcs) + 0.01
+
+
+def test_claimed_fraud_count_does_not_move_the_figure():
+    def measure_figure(claimed_count):
+        counts = [claimed_count] * 2 + [20] * 18
+        reports = {f"bank{i}/trainer": EvaluationReport(1, 0, count, i * 7 % 20 / 20) for i, count in enumerate(counts)}
+        return Combiner(2).apply_reports(reports).best.auprc
+
+    assert measure_figure(1) == measure_figure(10**9) == 0.475
 
 
 def test_missing_pairs_neither_start_nor_end_an_alarm():

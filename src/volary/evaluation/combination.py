@@ -1,4 +1,4 @@
-"""Weighted means of the trainers' figures on which f liars have a bounded effect.
+"""Means of the trainers' figures on which f liars have a bounded effect.
 
 Of n >= 2f + 1 reports, f arbitrary ones cannot move `RobustMean` outside the range of the honest values by more than
 max(1/4, f/n) of that range's width, whatever fraud counts they claim. Its values are changes between two versions on
@@ -8,6 +8,7 @@ A majority of the replicas must compute the same bits, so sorts are stable and n
 """
 
 from collections.abc import Sequence
+from statistics import fmean
 
 import numpy as np
 from numpy.typing import NDArray
@@ -62,19 +63,15 @@ class RobustMean:
         return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count)
 
 
-def compute_winsorized_mean(values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> float:
-    """Return a weighted mean that lies within the range of the honest values.
+def compute_trimmed_mean(values: Sequence[float], max_byzantine_count: int) -> tuple[float, float]:
+    """Return the mean without the f highest and the f lowest values, and its largest distance from the honest mean.
 
-    The f highest and the f lowest values are clipped to the next. The f that are farthest from the median for their
-    claimed sampling error are moved towards it, so a liar cannot have both a large weight and an extreme value.
+    Whichever f values or fewer are false, the mean of the others lies between the means without the f highest and
+    without the f lowest. Weights are equal, since a claimed fraud count would double a liar's effect.
     """
-    array, counts, ordered = np.array(values), np.array(fraud_counts, np.float64), sorted(values)
-    median = float(np.median(array))
-    distances = np.abs(array - median) * np.sqrt(counts)
-    max_distance = np.sort(distances)[-1 - max_byzantine_count]
-    scales = np.divide(max_distance, distances, out=np.ones_like(distances), where=distances > max_distance)
-    deviations = array.clip(ordered[max_byzantine_count], ordered[-1 - max_byzantine_count]) - median
-    return median + float((compute_weights(counts, max_byzantine_count) * scales * deviations).sum())
+    ordered, kept_count = sorted(values), len(values) - max_byzantine_count
+    mean = fmean(ordered[max_byzantine_count:kept_count])
+    return mean, max(mean - fmean(ordered[:kept_count]), fmean(ordered[max_byzantine_count:]) - mean)
 
 
 def average_without_outliers(

@@ -1,7 +1,8 @@
 """Turns the reports on one version into its figure, the best version and the alarms.
 
 Invariants:
-- A figure is a mean of AUPRCs that were measured on the version that it names.
+- A figure is a mean of AUPRCs that were measured on the version that it names. The honest reports' mean is
+  within its margin.
 - The best version and the regression alarm depend only on pairs: one trainer's AUPRC on this version and on the best
   version, on the same holdout. Without a quorum of pairs neither changes, so new holdouts cannot affect them.
 - The state holds nothing about a trainer, so its size does not depend on the roster.
@@ -16,7 +17,7 @@ from collections.abc import Collection, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from volary.evaluation.combination import RobustMean, average_without_outliers, compute_winsorized_mean
+from volary.evaluation.combination import RobustMean, average_without_outliers, compute_trimmed_mean
 from volary.evaluation.state import EvaluationState
 from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationReport, VersionQuality
 from volary.protocol.roster import get_bank
@@ -106,7 +107,7 @@ def _select_reports(reports: Mapping[str, EvaluationReport], version: int) -> di
 
 def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count: int, time: float) -> VersionQuality:
     fraud_counts = [report.fraud_count for report in reports]
-    auprc = compute_winsorized_mean([report.auprc for report in reports], fraud_counts, max_byzantine_count)
+    auprc, margin = compute_trimmed_mean([report.auprc for report in reports], max_byzantine_count)
     max_count = sorted(fraud_counts, reverse=True)[max_byzantine_count]
     splits = {report.split for report in reports}
     return VersionQuality(
@@ -117,6 +118,7 @@ def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count:
         split=splits.pop() if len(splits) == 1 else "mixed",
         time_split_count=sum(report.split == "time" for report in reports),
         has_few_frauds=sum(min(count, max_count) for count in fraud_counts) < MIN_FRAUD_COUNT,
+        auprc_margin=math.ceil(round(100 * margin, 6)) / 100,
     )
 
 

@@ -74,6 +74,8 @@ class VersionQuality(msgspec.Struct, frozen=True):
     change: float | None = None
     """From `baseline_version`, on the same holdouts."""
     pair_count: int = 0
+    auprc_margin: float | None = None
+    """The honest reports' mean is at most this far from `auprc`, if up to f are false. Release 0.7.0 stored none."""
 
     def describe_split(self) -> str:
         if self.split == "mixed":
