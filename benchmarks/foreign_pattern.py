@@ -1,9 +1,9 @@
 """Time how long a pattern that three banks have labelled takes to reach another bank's deployed model.
 
-    python -m benchmarks.foreign_pattern DIRECTORY [--seed 0] [--tolerances 0 0.005]
+    python -m benchmarks.foreign_pattern DIRECTORY [--seed 0]
 
-Real processes, in a private network namespace: 3 replicas, one `volary train` per bank, and one `volary follow` per
-tolerance at each of two banks that lack the pattern. Its frauds arrive in a new day's file, so no holdout has them.
+Real processes, in a private network namespace: 3 replicas, one `volary train` per bank, and `volary follow` with and
+without --gains-only at two banks that lack the pattern. Its frauds arrive in a new day's file, so no holdout has them.
 Recall is on the following bank's own records with the pattern, at its false-positive rate of 1%.
 """
 
@@ -79,9 +79,9 @@ def measure_model(path, generator, bank):
     return round(float(recall), 2), round(ranking.compute_auprc(1.0), 3)
 
 
-def start_follower(stack, bank, tolerance):
-    path = f"bank-{bank}/deployed-{tolerance}"
-    command = ["volary", "follow", f"bank-{bank}/trainer.toml", path, "--tolerance", str(tolerance)]
+def start_follower(stack, bank, options):
+    path = f"bank-{bank}/deployed{''.join(options)}"
+    command = ["volary", "follow", f"bank-{bank}/trainer.toml", path, *options]
     with Path(f"{path}.log").open("ab") as log:
         process = stack.enter_context(subprocess.Popen(command, env=get_environment(NEW_CHECKOUT), stderr=log))
     stack.callback(process.terminate)
@@ -100,7 +100,7 @@ def run_benchmark(stack, options):
         [-generator.generate_trainer_columns(bank, 0)[0]["is_fraud"].sum() for bank in range(options.bank_count)]
     )
     labelling_banks, following_banks = (banks[list(ranks)].tolist() for ranks in (LABELLING_RANKS, FOLLOWING_RANKS))
-    paths = {start_follower(stack, bank, value): bank for bank in following_banks for value in options.tolerances}
+    paths = {start_follower(stack, bank, flags): bank for bank in following_banks for flags in ([], ["--gains-only"])}
     time.sleep(options.initial_seconds)
     for bank in range(options.bank_count):
         columns = generator.generate_trainer_columns(bank, 2)[0]
@@ -114,7 +114,10 @@ def run_benchmark(stack, options):
         run_command(NEW_CHECKOUT, "export", ADMIN_CONFIG, "head")
         figures = {path: measure_model(path, generator, bank) for path, bank in paths.items()}
         figures["head"] = measure_model("head", generator, following_banks[0])
-        print(json.dumps({"seconds": round(seconds), "recall_and_auprc": figures}), flush=True)
+        evaluation = json.loads(run_command(NEW_CHECKOUT, "status", ADMIN_CONFIG, "--json"))["evaluation"]
+        changes = [item["change"] for item in evaluation["versions"][-4:]]
+        row = {"seconds": round(seconds), "recall_and_auprc": figures, "changes": changes}
+        print(json.dumps(row | {"alarm_count": len(evaluation["alarms"])}), flush=True)
         time.sleep(60 - (time.monotonic() - start_time) % 60)
     nodes.check_running()
 
@@ -124,7 +127,6 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--bank-count", type=int, default=12)
-    parser.add_argument("--tolerances", type=float, nargs="+", default=[0, 0.005])
     parser.add_argument("--initial-seconds", type=float, default=620)
     parser.add_argument("--duration-seconds", type=float, default=910)
     parser.set_defaults(old_checkout=NEW_CHECKOUT, parameter_count=200_000)

@@ -71,7 +71,29 @@ the first limit: the rate has annealed by then. And no deployed model rose above
 
 I had guessed that noise alone holds versions back. It is also a bias: a weak shared version gets a small share of the odds, and a good
 one keeps all of them, which costs about 2 points on the bank's own records. A comparison on those records therefore prefers the model that knows
-no foreign pattern. Comparing only the fitted parts of the two blends would remove the bias, and let a promotion cost those 2 points. It is not built.
+no foreign pattern.
+
+### Comparing the fitted parts
+`follow` now compares the blends without their shared odds, which has no such bias. Three more changes were needed.
+
+- **Ties must win.** A pattern at three banks is in no holdout until its labels are final, and three reports are within f anyway. So no figure, at the bank or in the consortium, can show the gain.
+  The candidate is the newest version near the best, and the sum of the losses is bounded instead. That promotes every few minutes, so the history is now thinned by default.
+- **The fitted parts can hide a ruined version**, since the bank's own models make up for it. A tie therefore also limits the fall of the shared version. The first limit, 2 points, was too tight:
+  two honest versions differed by 4 at one bank.
+- **The cost of the shared odds had no bound** but the bank's own trees, so equal fitted parts said little about the deployed models. Their factor is now halved until they cost one point plus the sampling error.
+
+Tuning seed 9500, `payments` with 30 banks after 400 s, mean of 15 banks. *Mixed* is the AUPRC with a fifth of the frauds foreign. Recalls are foreign, at false-positive rates of 1% and 0.2%.
+
+| Shared odds | AUPRC | Mixed | Recalls | Targeted bank under attack |
+|---|---|---|---|---|
+| None | 70.4 | 62.9 | 42, 25 | 69.5 |
+| All, unless below the trees (before) | 68.8 | 67.8 | 70, 56 | 63.9 |
+| **Halved until they cost one point plus the sampling error** | 69.1 | 67.9 | 70, 56 | 65.7 |
+| Halved until they cost one point | 69.6 | 68.0 | 69, 54 | 67.9 |
+| Capped at the legitimate records' 99.5th percentile | 70.1 | 65.1 | 71, 27 | 68.9 |
+| Half the slope, around their 99th percentile | 70.0 | 67.2 | 69, 49 | 68.3 |
+
+The cap and the slope look free at a rate of 1%, and only move the loss to lower rates. A flat limit of one point lost 20 points of foreign recall in the unit test, which has about 60 held-out frauds.
 
 ## PyTorch modules
 The components and the blend are the reference model's. The trees read the module's own inputs, so a user writes no second feature pipeline. A second

@@ -72,6 +72,24 @@ The test that liars cannot raise the published level by one point is a strict ex
 On real processes, five trainers and a store of 0.7.0 were upgraded in turn. The store kept its best version and figures, showed `not_compared` until the trainers were upgraded and had downloaded that version,
 and kept the surviving figure and `export --best` through a rollback.
 
+## A figure with a margin
+The liars above used a few fixed lies. Ten randomly chosen ones who search their value and claimed count move the clipped mean much further. Tuning seed 9500, about 80 reports, the last eight evaluations; in points, on `payments` and `issuers`:
+
+| Mean of the absolute AUPRCs | Largest shift by liars | Honest figure minus the pooled test set's |
+|---|---|---|
+| Clipped, and f outliers moved towards the median (before) | 12.5, 15.7 | 1.8, 6.3 |
+| **f highest and lowest omitted, equal weights** | 6.6, 8.6 | 0.5, 3.6 |
+| The same, weights capped at the median count | 5.9, 8.7 | 1.5, 5.4 |
+| The same, capped at the upper quartile | 7.5, 13.2 | 2.8, 8.6 |
+| Clipped, equal weights | 8.9, 10.3 | -0.1, 3.3 |
+| Median | 5.8, 7.7 | 0.9, 4.4 |
+
+The honest AUPRCs have a deviation of 21 and 28 points, so even the median moves by 6 to 8, and it publishes one bank's figure. A small error is thus out of reach, but a stated one is not: with equal weights,
+the honest reports' mean lies between the means without the f highest and without the f lowest, and the store publishes that distance.
+
+The same search on changes found nothing simpler than the two existing means. For a true fall of 3.1 points, liars could move their minimum from -3.9 to -1.3, and twelve trimmed means with capped weights had wider ranges.
+Without the mean that omits outliers, extreme liars concealed 17 of 18 falls instead of 9.
+
 ## Combining reports
 Simulations of 100 banks with f = 10 and rule version 5. The figures are the 95th percentile of the error of a change,
 in points, between versions whose test AUPRC differs by under 2 points. Liars report the largest fall and 1,000 times

@@ -1,16 +1,24 @@
+from pathlib import Path
+
 import pytest
 
-from volary.operations.following import select_candidate
+from volary.operations.following import select_candidate, select_expired_models
 from volary.protocol.evaluation import VersionQuality
 
+CHANGES = [(12, 10, -0.005), (14, 10, -0.02), (16, None, None), (18, 3, 0.1), (20, 10, 0), (22, 10, 0), (24, 10, 0)]
 QUALITIES = [
-    VersionQuality(version, 0.0, 0.5, 9, baseline_version=baseline_version, change=change)
-    for version, baseline_version, change in [(12, 10, -0.001), (14, 10, -0.02), (16, None, None), (18, 3, 0.1)]
+    VersionQuality(version, 0.0, 0.5, 9, baseline_version=best, change=value) for version, best, value in CHANGES
 ]
 
 
 @pytest.mark.parametrize(
-    ("tolerance", "oldest_version", "expected"), [(0, 0, 10), (0.005, 0, 12), (0.05, 0, 14), (0.005, 13, 10)]
+    ("figure_count", "oldest_version", "expected"), [(2, 0, 10), (6, 0, 12), (6, 13, 10), (7, 0, 20)]
 )
-def test_candidate_is_retained_and_was_measured_near_the_best_version(tolerance, oldest_version, expected):
-    assert select_candidate(10, QUALITIES, oldest_version, tolerance) == expected
+def test_candidate_is_retained_near_the_best_version_and_two_evaluations_old(figure_count, oldest_version, expected):
+    assert select_candidate(10, QUALITIES[:figure_count], oldest_version) == expected
+
+
+def test_history_keeps_the_recent_models_and_the_last_of_each_day():
+    paths = [Path(f"202701{day:02}T{hour:02}0000Z-version-1.safetensors") for day in (1, 2, 3) for hour in range(20)]
+    assert select_expired_models(paths, None) == paths[:19] + paths[20:36]
+    assert select_expired_models(paths, 2) == paths[:-2]

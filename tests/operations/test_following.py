@@ -12,7 +12,7 @@ from tests.support.restore import create_backup, lose_disks, restore_store
 from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
 from volary.configuration import save_config
-from volary.fraud.adaptation.adaptation import adapt_file
+from volary.fraud.adaptation.adaptation import adapt_file, measure_model
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.operations import following
@@ -34,12 +34,16 @@ def follow_once(cluster, run_volary):
     return lambda options="": run_volary(f"{COMMAND} {options}").strip()
 
 
-def replace_auprcs(monkeypatch, loss, shared_auprc):
-    def adapt_with_loss(path, records, *arguments):
-        auprc = records.measure_auprc(records.score_validation(Scorer("deployed").score_dataset))
-        return adapt_file(path, records, *arguments)._replace(auprcs={"adapted": auprc - loss, "shared": shared_auprc})
+def lower_auprcs(monkeypatch, **losses):
+    """Give each candidate the deployed model's AUPRCs, less `losses`."""
 
-    monkeypatch.setattr(following, "adapt_file", adapt_with_loss)
+    def adapt_with_losses(path, records, *arguments):
+        deployed = measure_model(Scorer("deployed").model, records)
+        auprcs = {name: auprc - losses.get(name, 0) for name, auprc in deployed.items()}
+        return adapt_file(path, records, *arguments)._replace(auprcs=auprcs)
+
+    monkeypatch.setattr(following, "adapt_file", adapt_with_losses)
+    monkeypatch.setattr(following, "estimate_auprc_error", lambda labels: 0.01)
 
 
 def test_only_a_better_model_is_promoted(cluster, run_volary, follow_once):
@@ -54,7 +58,7 @@ def test_only_a_better_model_is_promoted(cluster, run_volary, follow_once):
 
     write_records("records/first.parquet", 2, ["own"], 8000)
     cluster.call(cluster.commit_versions(1))
-    assert follow_once() == "promoted"
+    assert follow_once("--gains-only") == "promoted"
     history = sorted(Path("deployed.history").glob("*.safetensors"))
     assert [path.read_bytes() for path in history] == [first_content, Path("deployed").read_bytes()]
     authority = cluster.consortium.credentials[cluster.admin_id].authority_certificate
@@ -76,7 +80,7 @@ def test_nothing_is_promoted_under_an_alarm(follow_once, monkeypatch, clean_stat
 def test_model_of_an_undone_version_is_replaced(run_volary, follow_once):
     assert follow_once() == "promoted"
     run_volary("rollback admin.toml 1")
-    assert follow_once() == "promoted"
+    assert follow_once("--gains-only") == "promoted"
     assert len(list(Path("deployed.history").glob("*-version-3.safetensors"))) == 1
 
 
@@ -88,10 +92,10 @@ def test_every_rollback_since_the_deployed_version_counts(run_volary, follow_onc
     assert follow_once() == "promoted"
     for version in targets:
         run_volary(f"rollback admin.toml {version}")
-    assert follow_once() == expected
+    assert follow_once("--gains-only") == expected
 
 
-def test_calibration_needs_untrained_records_and_outlasts_a_promotion(cluster, run_volary, follow_once):
+def test_calibration_needs_untrained_records_and_outlasts_a_promotion(cluster, run_volary, follow_once, monkeypatch):
     assert follow_once() == "promoted"
     save_config(Path("trainer.toml"), cluster.get_client_config(cluster.trainer_ids[0]))
     client_text = Path("trainer.toml").read_text()
@@ -108,10 +112,11 @@ def test_calibration_needs_untrained_records_and_outlasts_a_promotion(cluster, r
     calibrate_deployed_model("time", time_column="time", label_maturity_days=0)
     Path("deployed.calibrated").replace("deployed")
     cluster.call(cluster.commit_versions(1))
-    assert follow_once("--tolerance 1") == "promoted" and Scorer("deployed").calibration is not None
+    lower_auprcs(monkeypatch)
+    assert follow_once() == "promoted" and Scorer("deployed").calibration is not None
 
 
-def test_losses_of_successive_promotions_stay_within_the_tolerance(cluster, follow_once, monkeypatch):
+def test_losses_of_successive_promotions_stay_within_the_sampling_error(cluster, follow_once, monkeypatch):
     assert follow_once() == "promoted"
     for loss, expected in [
         (0.004, "promoted"),
@@ -120,28 +125,32 @@ def test_losses_of_successive_promotions_stay_within_the_tolerance(cluster, foll
         (-0.003, "promoted"),
         (0.004, "promoted"),
     ]:
-        replace_auprcs(monkeypatch, loss, 0)
+        lower_auprcs(monkeypatch, fitted=loss, adapted=loss)
         cluster.call(cluster.commit_versions(1))
-        assert follow_once("--tolerance 0.01 --keep 2") == expected, loss
-    assert follow_once("--tolerance 0.5") == "not_better"
+        assert follow_once("--keep 2") == expected, loss
+    assert follow_once() == "not_better"
     history = sorted(Path("deployed.history").glob("*.safetensors"))
     assert [Scorer(path).metadata["parent_version"] for path in history] == ["6", "7"]
 
 
-@pytest.mark.parametrize(
-    ("loss", "shared_auprc", "expected"), [(0.01, 0.5, "promoted"), (0.1, 0.5, "not_better"), (0.01, 0, "not_better")]
-)
-def test_better_version_wins_if_the_adapted_models_differ_by_chance(
-    cluster, follow_once, monkeypatch, loss, shared_auprc, expected
-):
+def test_newer_version_wins_a_tie_and_no_more(cluster, follow_once, monkeypatch):
     assert follow_once() == "promoted"
-    replace_auprcs(monkeypatch, loss, shared_auprc)
-    cluster.call(cluster.commit_versions(1))
-    assert follow_once() == expected
+    for losses, options, expected in [
+        ({}, "", "promoted"),
+        ({}, "--gains-only", "not_better"),
+        ({"adapted": 0.015}, "", "promoted"),
+        ({"adapted": 0.025}, "", "not_better"),
+        ({"fitted": 0.015, "adapted": -0.005}, "", "not_better"),
+        ({"shared": 0.07}, "", "not_better"),
+    ]:
+        lower_auprcs(monkeypatch, **losses)
+        cluster.call(cluster.commit_versions(1))
+        assert follow_once(options) == expected, losses
 
 
 def test_later_candidate_downloads_only_deltas(cluster, follow_once, monkeypatch):
     assert follow_once() == "promoted"
+    lower_auprcs(monkeypatch)
     get_blob, kinds = StoreClient.get_blob, []
 
     async def record_blob(client, kind, *arguments, **options):
@@ -150,12 +159,12 @@ def test_later_candidate_downloads_only_deltas(cluster, follow_once, monkeypatch
 
     monkeypatch.setattr(StoreClient, "get_blob", record_blob)
     cluster.call(cluster.commit_versions(1))
-    assert follow_once("--tolerance 1") == "promoted"
+    assert follow_once() == "promoted"
     assert [kind for kind in kinds if kind is not BlobKind.CHAIN] == [BlobKind.DELTA]
 
     Path("deployed.history/candidate").write_text("damaged")
     cluster.call(cluster.commit_versions(1))
-    assert follow_once("--tolerance 1") == "promoted" and Scorer("deployed").metadata["parent_version"] == "4"
+    assert follow_once() == "promoted" and Scorer("deployed").metadata["parent_version"] == "4"
 
 
 def test_second_follower_of_one_file_is_refused(follow_once):
@@ -174,7 +183,7 @@ def test_model_of_a_version_that_a_restore_lost_is_replaced(cluster, follow_once
     cluster.call(lose_disks(cluster))
     cluster.call(restore_store(cluster, backup))
     cluster.call(cluster.commit_versions(version_count))
-    replace_auprcs(monkeypatch, 0.2, 0)
+    lower_auprcs(monkeypatch, fitted=0.2, adapted=0.2)
     assert follow_once() == "promoted"
     assert Scorer("deployed.history/candidate").metadata["hash"] != lost_hash
     assert follow_once() == "not_better"

@@ -71,6 +71,25 @@ def test_trainers_that_send_one_update_and_leave_stop_no_commit(honest_count):
     assert select_parameters(roster, started_ids).buffer_size <= len(running)
 
 
+def add_banks_separately(bank_count):
+    additions = [{key: member} for key, member in create_trainers(bank_count, "new").items()]
+    return functools.reduce(add_members, additions, Roster(0, None, Parameters(4, 1), create_trainers(5)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/participation.md")
+def test_f_covers_a_tenth_of_the_separately_added_banks_that_starts_first():
+    roster, compromised = add_banks_separately(95), create_trainers(10, "new")
+    merged_compromised = compromised.keys() & list_merged_trainers(roster, create_trainers(5) | compromised)
+    assert select_parameters(roster, create_trainers(5) | compromised).max_byzantine_count >= len(merged_compromised)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/participation.md")
+def test_separately_added_banks_that_send_one_update_and_leave_stop_no_commit():
+    assert (
+        select_parameters(add_banks_separately(195), create_trainers(5) | create_trainers(20, "new")).buffer_size <= 5
+    )
+
+
 def test_single_bank_does_not_wait_for_an_enrolment_that_never_starts():
     bank = {f"later/trainer{index}": Member(Role.TRAINER, ("0" * 64,)) for index in range(6)}
     roster, running = add_members(grow_roster(Parameters(4, 1), 5, 1000), bank), [*create_trainers(5), "later/trainer0"]

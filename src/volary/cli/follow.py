@@ -40,22 +40,24 @@ def follow_consortium(
     config_path: NodeConfigArgument,
     output_path: OutputArgument,
     data_path: Annotated[Path | None, typer.Option("--data", help="Default: the `data` of a trainer's CONFIG.")] = None,
-    interval: Annotated[float, typer.Option(min=1, max=1e7, help="Seconds between two checks.")] = 300,
-    tolerance: Annotated[float, typer.Option(min=0, max=1, help="The total loss of AUPRC from promotions.")] = 0,
+    interval: Annotated[float, typer.Option(min=1, max=1e7, help="Seconds between two checks.")] = 120,
+    # Off, since it never deploys a version that adds only another bank's pattern. It makes promotions rare, for a bank
+    # that reviews each one (journal/adaptation.md).
+    needs_gain: Annotated[bool, typer.Option("--gains-only", help="Promote no tie with the deployed model.")] = False,
     keep: Annotated[int | None, typer.Option(min=1, help="Delete all but this many promoted models.")] = None,
     once: Annotated[bool, typer.Option("--once", help="Check once, print the outcome, and exit.")] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Adapt each new version, and replace OUTPUT if the result is better on this bank's records."""
-    if not interval + tolerance >= 0:
-        raise InputError("--interval or --tolerance is nan, expected a number")
+    """Adapt each new version, and replace OUTPUT unless the result is worse on this bank's records."""
+    if not interval >= 0:
+        raise InputError("--interval is nan, expected a number")
     data_config = _load_data_config(config_path, data_path, data_options)
     check_outside_data(output_path, data_config.path)
     with guard_output(output_path, config_path, data_config.path):
         output_path.parent.stat()
         create_directory(get_history_directory(output_path))
     call_store: Any = functools.partial(run_as_member, config_path, timeout)
-    follower = ModelFollower(call_store, data_config, output_path, tolerance, keep)
+    follower = ModelFollower(call_store, data_config, output_path, needs_gain, keep)
     configure_logging()
     with report_system_errors(), lock_history(output_path), threadpool_limits(1, "blas"):
         if once:

@@ -1,7 +1,8 @@
 """Combines the shared version's scores with those of a bank's own models (journal/adaptation.md).
 
-Invariant: the combined odds of fraud are at least a fixed multiple of the shared version's calibrated odds. A bank's
-own models have never seen the other banks' patterns, and so cannot cancel them.
+Invariants: the combined odds of fraud are at least a fixed multiple of the shared version's calibrated odds, so the
+bank's own models cannot cancel a pattern that only other banks have seen. On the held-out records, that costs at most
+MAX_SHARED_ODDS_COST plus the sampling error, against the fitted part alone.
 """
 
 import math
@@ -20,12 +21,12 @@ Float64Array: TypeAlias = NDArray[np.float64]
 Coefficient: TypeAlias = Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)]
 
 MIN_CLASS_COUNT = 5
+MAX_SHARED_ODDS_COST = 0.01
+"""Of AUPRC."""
 
 _RIDGE_WEIGHT = 5.0
 """Draws the blend towards the shared version. It equals the evidence of a few frauds."""
-_SHARED_ODDS_FACTORS = (1.0, 1 / 4, 1 / 16, 1 / 256)
-_MAX_LOCAL_LOSS = 0.01
-"""Of AUPRC, below the bank's own model."""
+_SHARED_ODDS_FACTORS = (*(2.0**-exponent for exponent in range(9)), 1e-30)
 _SAMPLING_MARGIN = 0.3
 _NEWTON_STEP_COUNT = 50
 _MIN_STEP_SIZE = 1e-6
@@ -65,11 +66,7 @@ def estimate_auprc_error(labels: NDArray[np.bool_]) -> float:
 
 
 def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_], legitimate_weight: float) -> Blend:
-    """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records.
-
-    The shared version's odds count less only where they would make the bank significantly worse off than the last
-    component, which is the model that it could train alone.
-    """
+    """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records."""
     if not all(np.isfinite(scores).all() for scores in component_scores):
         raise InputError("the model gives scores that are not finite")
 
@@ -82,20 +79,19 @@ def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_],
         slope = bias = 0.0
     prior_weights = [slope] + [0.0] * (len(component_scores) - 1)
     fitted = _fit_logistic(component_scores, labels, weights, prior_weights, _RIDGE_WEIGHT)
-    blends = []
+    fitted_auprc = measure_auprc(fitted.compute_scores(component_scores).astype(np.float32))
+    shared_auprc = measure_auprc(component_scores[0])
+    # An untrained version has no foreign pattern to keep, so the margin shrinks with its AUPRC.
+    max_cost = MAX_SHARED_ODDS_COST + estimate_auprc_error(labels) * min(1, shared_auprc / fitted_auprc)
     for factor in _SHARED_ODDS_FACTORS:
         offset = -math.log1p(factor)
         shared = LinearScore((slope,), bias + offset + math.log(factor))
-        blends.append(Blend(LinearScore(fitted.weights, fitted.bias + offset), shared))
-    auprcs = [measure_auprc(blend.compute_scores(component_scores)) for blend in blends]
-    shared_auprc, own_auprc = measure_auprc(component_scores[0]), measure_auprc(component_scores[-1])
-    # An untrained version has no foreign pattern to keep, so the margin shrinks with its AUPRC.
-    margin = estimate_auprc_error(labels) * min(1, shared_auprc / own_auprc)
-    min_auprc = min(own_auprc, max(auprcs)) - _MAX_LOCAL_LOSS - margin
-    index = next(index for index, auprc in enumerate(auprcs) if auprc >= min_auprc)
-    if slope > 0 and auprcs[index] < shared_auprc:
-        return Blend(LinearScore(tuple(prior_weights), bias - math.log(2)), blends[0].shared)
-    return blends[index]
+        blend = Blend(LinearScore(fitted.weights, fitted.bias + offset), shared)
+        if measure_auprc(blend.compute_scores(component_scores)) >= fitted_auprc - max_cost:
+            break
+    if slope > 0 and measure_auprc(blend.compute_scores(component_scores)) < shared_auprc:
+        return Blend(LinearScore(tuple(prior_weights), bias - math.log(2)), LinearScore((slope,), bias - math.log(2)))
+    return blend
 
 
 def _fit_logistic(

@@ -1,15 +1,17 @@
 """Keeps a bank's deployed model current.
 
 Invariants: the deployed file changes only by one rename, to a model that is already in the history directory. Over
-any run of promotions, the losses of AUPRC on the bank's records, less the gains, stay below the tolerance plus
-the sampling error.
+any run of promotions, the fitted part's losses of AUPRC on the bank's records, less its gains, stay within chance.
+
+A version that adds only another bank's pattern shows no gain, neither here nor in the consortium's holdouts, so a newer
+version also wins a tie (journal/adaptation.md).
 """
 
 import contextlib
 import fcntl
 import logging
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, Protocol, TypeVar
@@ -19,13 +21,13 @@ import numpy as np
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.lineage import is_version_in_chain
 from volary.client.store_client import StoreClient
-from volary.evaluation.blending import estimate_auprc_error
+from volary.evaluation.blending import MAX_SHARED_ODDS_COST, estimate_auprc_error
+from volary.evaluation.tracking import ALARM_EVALUATION_COUNT
 from volary.files import write_file_atomically
-from volary.fraud.adaptation.adaptation import adapt_file
+from volary.fraud.adaptation.adaptation import adapt_file, measure_model
 from volary.fraud.adaptation.records import BankRecords, sample_records
 from volary.fraud.input.discovery import FileRevision, list_files
 from volary.fraud.input.schema import FeatureSchema
-from volary.fraud.model.adapted import AdaptedModel
 from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
@@ -41,7 +43,15 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 LOSS_KEY = "accumulated_loss"
-"""In the deployed file's metadata: how much of the tolerance its promotion and the earlier ones have used."""
+"""In the deployed file's metadata: how far its fitted part's AUPRC is below the highest of the earlier promotions."""
+
+_MAX_CONSORTIUM_LOSS = 0.01
+"""Of AUPRC, from the best version to a candidate."""
+_MIN_TIE_MARGIN = 0.005
+"""Two fine-tunings differ this much on any holdout."""
+_MAX_STEP_LOSSES = {"adapted": MAX_SHARED_ODDS_COST, "shared": 0.05}
+"""Beyond chance. The bank's own models can make up for a ruined version, but not for its foreign patterns."""
+_RECENT_MODEL_COUNT = 24
 
 
 class StoreCaller(Protocol):
@@ -58,30 +68,35 @@ class StoreState:
     """After a restore, a version's number may name other parameters."""
 
 
-def select_candidate(best_version: int, qualities: Sequence[VersionQuality], oldest: int, tolerance: float) -> int:
-    """Return the newest retained version that the consortium found less than `tolerance` below the best.
-
-    A pattern whose labels are not final is in no holdout, so the version that has learned it need not become the best.
-    """
+def select_candidate(best_version: int, qualities: Sequence[VersionQuality], oldest_version: int) -> int:
+    """Return the newest retained version that was measured near the best, and in which an alarm had time to start."""
     versions = [
         quality.version
-        for quality in qualities
-        if quality.baseline_version == best_version and quality.version >= oldest
-        if tolerance and quality.change is not None and quality.change > -tolerance
+        for quality in qualities[: 1 - ALARM_EVALUATION_COUNT]
+        if quality.baseline_version == best_version and quality.version >= oldest_version
+        if quality.change is not None and quality.change > -_MAX_CONSORTIUM_LOSS
     ]
     return max([best_version, *versions])
 
 
-async def fetch_store_state(client: StoreClient, tolerance: float) -> StoreState:
+def select_expired_models(paths: Sequence[Path], history_count: int | None) -> list[Path]:
+    """`paths` are the history's, oldest first. Without `history_count`, each day's last model remains."""
+    if history_count is not None:
+        return list(paths[:-history_count])
+    last_by_day = {path.name.partition("T")[0]: path for path in paths}
+    return [path for path in paths[:-_RECENT_MODEL_COUNT] if path not in last_by_day.values()]
+
+
+async def fetch_store_state(client: StoreClient, needs_gain: bool) -> StoreState:
     head, state = await client.poll_head(), await client.get_state()
     if not (status := await client.get_status()).is_current:
         raise UnavailableError(f"{status.replica} may not know the alarms: {status.explanation}")
     alarms = [str(alarm.kind) for alarm in state.evaluation.active_alarms] + ["mismatch"] * bool(
         status.mismatched_versions
     )
-    version = head.head.version
-    if (best_version := state.best_version) is not None:
-        version = select_candidate(best_version, state.evaluation.versions, head.response.oldest_version, tolerance)
+    version = head.head.version if state.best_version is None else state.best_version
+    if state.best_version is not None and not needs_gain:
+        version = select_candidate(version, state.evaluation.versions, head.response.oldest_version)
     return StoreState(version, head.response.rollback_version, tuple(alarms), head.head.epoch)
 
 
@@ -114,12 +129,22 @@ def lock_history(deployed_path: Path) -> Iterator[None]:
 
 class _DeployedModel(NamedTuple):
     is_calibrated: bool = False
-    auprc: float | None = None
-    """None if any candidate may replace it."""
-    shared_auprc: float = 0.0
-    """Of the version in it."""
+    auprcs: Mapping[str, float] | None = None
+    """Those of `measure_model`. None if any candidate may replace it."""
     loss: float = 0.0
-    version: int | None = None
+    version: int = -1
+
+    def compute_loss(self, auprcs: Mapping[str, float]) -> float:
+        """Compare the fitted parts, since the shared odds cost AUPRC only if a version knows foreign patterns."""
+        return 0.0 if self.auprcs is None else max(0.0, self.loss + self.auprcs["fitted"] - auprcs["fitted"])
+
+    def is_beaten(self, auprcs: Mapping[str, float]) -> bool:
+        return self.auprcs is None or all(auprcs[name] > self.auprcs[name] for name in ("adapted", "fitted"))
+
+    def is_tied(self, auprcs: Mapping[str, float], sampling_error: float) -> bool:
+        margin, deployed = max(_MIN_TIE_MARGIN, sampling_error), self.auprcs or auprcs
+        has_fallen = any(deployed[name] - auprcs[name] > margin + loss for name, loss in _MAX_STEP_LOSSES.items())
+        return not has_fallen and self.compute_loss(auprcs) <= max(margin, self.loss)
 
 
 class ModelFollower:
@@ -130,14 +155,14 @@ class ModelFollower:
         call_store: StoreCaller,
         data_config: DataConfig,
         deployed_path: Path,
-        tolerance: float,
+        needs_gain: bool,
         history_count: int | None = None,
     ) -> None:
         self._history_count = history_count
         self._call_store = call_store
         self._data_config = data_config
         self._deployed_path = deployed_path
-        self._tolerance = tolerance
+        self._needs_gain = needs_gain
         self._directory = get_history_directory(deployed_path)
         self._candidate_path = self._directory / "candidate"
         self._downloaded_candidate: tuple[int, int] | None = None
@@ -162,16 +187,14 @@ class ModelFollower:
         records = self._sample_records(candidate.schema, rng)
         deployed = self._measure_deployed_model(candidate, records, state)
         adaptation = adapt_file(self._candidate_path, records, rng, deployed.is_calibrated)
-        fields = {"version": version, "auprc": adaptation.auprcs["adapted"], "deployed_auprc": deployed.auprc}
-        if deployed.auprc is not None:
-            loss = deployed.auprc - adaptation.auprcs["adapted"]
-            # A lucky adaptation must not hold off every later version, which knows more of the other banks' patterns.
-            is_shared_better = adaptation.auprcs["shared"] > deployed.shared_auprc
-            max_loss = self._tolerance + is_shared_better * estimate_auprc_error(records.validation.labels)
-            if loss >= 0 and (deployed.loss + loss >= max_loss or version == deployed.version):
-                self._last_inputs = inputs
-                return self._log_outcome("not_better", **fields)
-            adaptation.metadata[LOSS_KEY] = str(max(0.0, deployed.loss + loss))
+        auprcs = adaptation.auprcs
+        fields = {"version": version, "auprcs": auprcs, "deployed_auprcs": deployed.auprcs}
+        wins_tie = version > deployed.version and not self._needs_gain
+        is_tied = deployed.is_tied(auprcs, estimate_auprc_error(records.validation.labels))
+        if not (deployed.is_beaten(auprcs) or (wins_tie and is_tied)):
+            self._last_inputs = inputs
+            return self._log_outcome("not_better", **fields)
+        adaptation.metadata[LOSS_KEY] = str(deployed.compute_loss(auprcs))
         state = self._fetch_state()
         if state.alarms or self._is_undone(version, state):
             return self._log_outcome("alarm", alarms=state.alarms or ("rollback",))
@@ -180,7 +203,7 @@ class ModelFollower:
         return self._log_outcome("promoted", **fields, split="time" if records.is_split_by_time else "random")
 
     def _fetch_state(self) -> StoreState:
-        return self._call_store(lambda client: fetch_store_state(client, self._tolerance))
+        return self._call_store(lambda client: fetch_store_state(client, self._needs_gain))
 
     def _sample_records(self, schema: FeatureSchema, rng: np.random.Generator) -> BankRecords:
         return sample_records(LocalData(self._data_config, schema, rng, self._directory / "state"), schema, rng)
@@ -212,21 +235,17 @@ class ModelFollower:
         trained_check.add_records(records.validation)
         if problem := trained_check.find_problem():
             logger.warning("%s", problem)
-        auprc = records.measure_auprc(records.score_validation(deployed.score_dataset))
-        shared = deployed.model.shared if isinstance(deployed.model, AdaptedModel) else deployed.model
-        shared_auprc = records.measure_auprc(records.score_validation(shared.compute_scores))
-        loss = float(deployed.metadata.get(LOSS_KEY, 0))
-        return _DeployedModel(is_calibrated, auprc, shared_auprc, loss, int(version) if version.isdecimal() else None)
+        auprcs, loss = measure_model(deployed.model, records), float(deployed.metadata.get(LOSS_KEY, 0))
+        return _DeployedModel(is_calibrated, auprcs, loss, int(version) if version.isdecimal() else -1)
 
     def _promote_model(self, version: int, content: bytes) -> None:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"
         write_file_atomically(self._directory / name, content)
         mode = self._deployed_path.stat().st_mode & 0o777 if self._deployed_path.exists() else 0o600
         write_file_atomically(self._deployed_path, content, mode)
-        if self._history_count is not None:
-            earlier_paths = sorted(set(self._directory.glob("*Z-version-*.safetensors")) - {self._directory / name})
-            for path in earlier_paths[: max(0, len(earlier_paths) + 1 - self._history_count)]:
-                path.unlink()
+        earlier_paths = sorted(set(self._directory.glob("*Z-version-*.safetensors")) - {self._directory / name})
+        for path in select_expired_models([*earlier_paths, self._directory / name], self._history_count):
+            path.unlink()
 
     def _log_outcome(self, outcome: str, **fields: object) -> str:
         logger.log(logging.WARNING if outcome == "alarm" else logging.INFO, outcome, extra=fields)

@@ -39,7 +39,7 @@ class Adaptation(NamedTuple):
     model: AdaptedModel
     metadata: dict[str, str]
     auprcs: dict[str, float]
-    """On the held-out records, of each component and of `adapted`."""
+    """Those of `measure_model`."""
 
     def encode_file(self) -> bytes:
         return encode_tensors(self.model.tensors, self.metadata)
@@ -53,12 +53,23 @@ def adapt_file(
     shared = parent.shared if isinstance(parent, AdaptedModel) else parent
     model = adapt_model(shared, train_trees(records, rng), records, rng)
     metadata = derive_adapted_metadata(model_path, parent_metadata) | {ADAPTATION_KEY: model.encode_adaptation()}
-    scores = [records.score_validation(component.compute_scores) for component in model.components]
-    scores.append(model.blend.compute_scores(scores))
+    scores = _score_parts(model, records)
     if is_calibrated or CALIBRATION_KEY in metadata:
-        metadata[CALIBRATION_KEY] = msgspec.json.encode(records.fit_calibration(scores[-1])).decode()
-    auprcs = map(records.measure_auprc, scores)
-    return Adaptation(model, metadata, dict(zip((*COMPONENT_NAMES, "adapted"), auprcs, strict=True)))
+        metadata[CALIBRATION_KEY] = msgspec.json.encode(records.fit_calibration(scores["adapted"])).decode()
+    return Adaptation(model, metadata, {name: records.measure_auprc(part) for name, part in scores.items()})
+
+
+def measure_model(model: FraudModel | AdaptedModel, records: BankRecords) -> dict[str, float]:
+    """Return the held-out AUPRC of each component, of `adapted`, and of `fitted`, which lacks the shared odds."""
+    return {name: records.measure_auprc(scores) for name, scores in _score_parts(model, records).items()}
+
+
+def _score_parts(model: FraudModel | AdaptedModel, records: BankRecords) -> dict[str, FloatArray]:
+    if not isinstance(model, AdaptedModel):
+        return dict.fromkeys(("shared", "fitted", "adapted"), records.score_validation(model.compute_scores))
+    scores = [records.score_validation(component.compute_scores) for component in model.components]
+    blends = model.blend.fitted.compute_scores(scores).astype(np.float32), model.blend.compute_scores(scores)
+    return dict(zip((*COMPONENT_NAMES, "fitted", "adapted"), (*scores, *blends), strict=True))
 
 
 def select_fine_tuned(
