@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from volary.fraud.input.dataset import allocate_dataset, concatenate_datasets
+from volary.fraud.input.holdout import NEWEST_COPY_COUNT
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model
-from volary.fraud.records.source import NEWEST_COPY_COUNT
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.privacy.support import FRAUD_COUNT_RANGE

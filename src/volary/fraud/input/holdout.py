@@ -20,6 +20,8 @@ Times: TypeAlias = NDArray[np.int32]
 DEFAULT_HOLDOUT_FRACTION = 0.1
 WINDOW_RESERVED_SHARE = 0.5
 """Of the records in and after the window. The others teach new patterns at once."""
+NEWEST_COPY_COUNT = 4
+"""How many more times the newest records train."""
 MISSING_TIME = -(2**31)
 UNLIMITED_TIME = 2**31 - 1
 

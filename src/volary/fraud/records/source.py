@@ -9,12 +9,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import NO_PATTERN, Dataset, Label, allocate_dataset, concatenate_datasets
-from volary.fraud.input.holdout import MISSING_TIME, HoldoutSplit, RecordKeys, Times, compute_fingerprints
+from volary.fraud.input.holdout import (
+    MISSING_TIME,
+    NEWEST_COPY_COUNT,
+    HoldoutSplit,
+    RecordKeys,
+    Times,
+    compute_fingerprints,
+)
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.records.cache import Part, Rows
 from volary.fraud.records.identifiers import find_identifier_columns
-
-NEWEST_COPY_COUNT = 4
 
 _NEWEST_SHARE = 0.04
 _DONOR_ROW_COUNT = 65_536

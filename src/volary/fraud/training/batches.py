@@ -9,9 +9,8 @@ from numpy.typing import NDArray
 
 from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.input.holdout import compute_fingerprints
+from volary.fraud.input.holdout import NEWEST_COPY_COUNT, compute_fingerprints
 from volary.fraud.model.network import Floats, FraudModel
-from volary.fraud.records.source import NEWEST_COPY_COUNT
 from volary.privacy.support import find_supported_entries
 from volary.protocol.errors import InputError
 
