@@ -167,6 +167,16 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Result]]) -> None:
     await asyncio.gather(*task_list, return_exceptions=True)
 
 
+async def run_until_error(*loops: Awaitable[NoReturn]) -> NoReturn:
+    """The first error cancels the other loops, and is raised."""
+    tasks = [asyncio.ensure_future(loop) for loop in loops]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        await cancel_tasks(tasks)
+    raise AssertionError("a background task returned")
+
+
 async def map_concurrently(
     function: Callable[[Item], Awaitable[Result]], items: Iterable[Item], concurrency: int = 16
 ) -> list[Result]:

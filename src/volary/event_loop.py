@@ -1,6 +1,7 @@
 """The event loop of every long-running process."""
 
 import asyncio
+import gc
 from typing import Any
 
 import uvloop
@@ -10,6 +11,13 @@ def create_event_loop() -> asyncio.AbstractEventLoop:
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(_handle_exception)
     return loop
+
+
+def tune_collector(_server: object) -> None:
+    """Call it once a server has started."""
+    gc.freeze()
+    # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
+    gc.set_threshold(10_000, 5, 5)
 
 
 def _handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

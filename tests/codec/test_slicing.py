@@ -102,9 +102,8 @@ def test_update_id_covers_each_piece():
     hashes, unsliced_header = slicing.hash_pieces(pieces), replace(header, slice_root="")
     assert decode_envelope(encode_envelope(header, update.payload))[0] == header
     assert compute_update_id(unsliced_header) != update.update_id
-    for index, piece in enumerate(pieces):
-        slicing.verify_piece(SLICED_LAYOUT, header, hashes, index, piece)
-    for arguments in [
+    slicing.verify_piece_hashes(SLICED_LAYOUT, header, hashes, dict(enumerate(pieces)))
+    for *arguments, index, piece in [
         (header, hashes, 0, pieces[1]),
         (header, hashes, -1, pieces[-1]),
         (header, hashes[::-1], 0, pieces[-1]),
@@ -113,4 +112,4 @@ def test_update_id_covers_each_piece():
         (UpdateHeader("bank/trainer", 1, 0, compute_hash(b""), slice_root="0" * 64), hashes, 0, pieces[0]),
     ]:
         with pytest.raises(IntegrityError):
-            slicing.verify_piece(SLICED_LAYOUT, *arguments)
+            slicing.verify_piece_hashes(SLICED_LAYOUT, *arguments, {index: piece})

@@ -1,5 +1,6 @@
 import pytest
 
+from volary.storage import scatter
 from volary.store.shards import rounds
 from volary.store.shards.calls import CALL_TIMEOUT_SECONDS, StorageCalls
 
@@ -13,4 +14,5 @@ def tolerate_slow_nodes(monkeypatch):
         return await call_node(calls, node_id, path, message, response_type, CALL_TIMEOUT_SECONDS)
 
     monkeypatch.setattr(StorageCalls, "call_node", call_without_stall_timeout)
+    monkeypatch.setattr(scatter, "MIN_SLOW_SECONDS", 3600.0)
     monkeypatch.setattr(rounds, "MAX_LAG_SECONDS", 3600.0)

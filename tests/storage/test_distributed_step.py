@@ -7,7 +7,10 @@ import pytest
 from tests.support.storage import ShardedCluster
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
-from volary.protocol.storage import StepCall, StepProgress
+from volary.protocol.placement import select_covered
+from volary.protocol.storage import HOLD_SECONDS, StepCall, StepProgress
+from volary.store.retention.slices import SliceMaintenance
+from volary.store.shards import rounds
 
 pytestmark = pytest.mark.integration
 
@@ -57,6 +60,38 @@ async def test_other_nodes_redo_the_slices_of_two_that_fail_within_the_step(tmp_
             intercept_step(cluster.nodes[index], create_failure(index))
         await commit_on_nodes(cluster)
         assert failed_indices == {0, 1}
+
+
+async def test_the_step_copies_only_the_slices_that_have_one_holder_left(tmp_path, monkeypatch):
+    async def skip_repair(_):
+        pass
+
+    monkeypatch.setattr(SliceMaintenance, "repair_pending_updates", skip_repair)
+    monkeypatch.setattr(rounds, "MAX_OPTIONAL_COPY_COUNT", 0)
+    monkeypatch.setattr(rounds, "LAG_SECONDS", 3600.0)
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
+        await cluster.stop_nodes(0, 1)
+        old_masks = [node.log.get_mask(update_ids[0]) for node in cluster.nodes.values()]
+        assert select_covered(old_masks, 2) != 0b1111
+        await cluster.wait_for_outcomes([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
+        masks = [node.log.get_mask(update_ids[0]) for node in cluster.nodes.values()]
+        assert (select_covered(masks, 2), select_covered(masks, 3)) == (0b1111, select_covered(old_masks, 3))
+        assert not any(map(cluster.is_on_replica, update_ids))
+        await cluster.check_merged(update_ids)
+
+
+async def test_a_third_worker_copies_its_slices_if_one_of_the_two_hangs(tmp_path, monkeypatch):
+    async def withhold_outputs(call, progress):
+        await asyncio.sleep(HOLD_SECONDS)
+        return StepProgress(progress.input_count, [], [])
+
+    monkeypatch.setattr(rounds, "MAX_OPTIONAL_COPY_COUNT", -1)
+    monkeypatch.setattr(rounds, "LAG_SECONDS", 0.4)
+    async with ShardedCluster(tmp_path, 4) as cluster:
+        await cluster.stop_nodes(0)
+        intercept_step(cluster.nodes[1], withhold_outputs)
+        await commit_on_nodes(cluster)
 
 
 @pytest.mark.parametrize("lie", ["false_output", "withheld_output", "wrong_count", "never_ready"])

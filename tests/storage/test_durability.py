@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import AGGREGATOR_ID, wait_until
 from tests.support.storage import ShardedCluster
+from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import RefusalError, UnavailableError
 from volary.store.config import RetentionConfig
 from volary.store.shards import inventories
@@ -148,6 +149,39 @@ async def test_a_restarted_replica_misses_no_payload_that_the_nodes_have_yet_to_
         is_released.set()
         await start
         assert await search == {}
+
+
+async def restart_replica_without_nodes(cluster):
+    """Return an update of version 1, which only the stopped nodes hold."""
+    update_ids = await cluster.submit_updates(cluster.trainer_ids[:3])
+    await cluster.wait_for_outcomes(update_ids)
+    await cluster.stop_replica(0)
+    await cluster.stop_nodes(0, 1, 2)
+    await cluster.start_replicas(0)
+    await wait_until(lambda: cluster.replicas[0].inventory_checker.inventory)
+    return update_ids[0]
+
+
+async def test_an_update_on_unreachable_nodes_is_unavailable_and_not_expired(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_id = await restart_replica_without_nodes(cluster)
+        client = await cluster.connect(AGGREGATOR_ID, timeout=0)
+
+        async def is_unavailable_for_nodes():
+            with pytest.raises(UnavailableError) as error:
+                await client.get_blob(BlobKind.UPDATE, update_id)
+            return "storage nodes" in str(error.value)
+
+        await wait_until(is_unavailable_for_nodes)
+        await cluster.start_nodes(0, 1, 2)
+        await cluster.check_merged([update_id])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica does not save which updates the nodes hold")
+async def test_a_replica_that_restarts_while_the_nodes_are_unreachable_misses_no_payload(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        await restart_replica_without_nodes(cluster)
+        assert await cluster.replicas[0].retained_payloads.find_missing_payloads(1) == {}
 
 
 async def test_a_node_with_a_full_disk_is_replaced(tmp_path):

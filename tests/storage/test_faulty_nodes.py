@@ -3,6 +3,7 @@
 import asyncio
 import functools
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +12,7 @@ from tests.storage.test_requests import sign_update
 from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
 from volary.codec.slicing import hash_pieces, split_payload
-from volary.codec.sparse import get_max_payload_size
+from volary.codec.sparse import count_entries, encode_update, get_max_entry_count, get_max_payload_size
 from volary.protocol import storage as messages
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
@@ -177,14 +178,60 @@ async def test_a_node_and_a_trainer_cannot_store_an_update_above_the_size_limit(
         assert not cluster.nodes[1].log.get_mask(compute_update_id(header))
 
 
+def create_sliced_bundle(cluster, header, pieces):
+    header = replace(header, slice_root=compute_slice_root(piece_hashes := hash_pieces(pieces)))
+    return Bundle(header, sign_update(cluster, header), piece_hashes, list(enumerate(map(memoryview, pieces))))
+
+
+async def test_a_node_and_a_trainer_cannot_merge_an_update_above_the_entry_limit(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        header, _ = cluster.create_update(cluster.trainer_ids[0])
+        values, entry_count = np.zeros(cluster.layout.size, np.float32), get_max_entry_count(cluster.layout) + 1
+        values[:: cluster.layout.size // entry_count][:entry_count] = 1
+        payload = encode_update(cluster.layout, values, density=0.016)
+        assert count_entries(cluster.layout, payload) == entry_count
+        assert len(payload) <= get_max_payload_size(cluster.layout)
+        pieces = split_payload(cluster.layout, payload)
+        bundle = select_pieces(create_sliced_bundle(cluster, header, pieces), 1)
+        assert not await cluster.nodes[0].calls.push_bundle(cluster.get_node_id(1), bundle)
+
+        bundle = create_sliced_bundle(cluster, header, [pieces[0][:-8] + bytes(8), *pieces[1:]])  # It states 0 entries.
+        await cluster.gateways[0].scatter.store_bundle(bundle)
+        await cluster.register_update(Registration(bundle.header, bundle.signature, len(payload), is_stored=True))
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[1:3]))
+        (outcome,) = await cluster.wait_for_outcomes([compute_update_id(bundle.header)])
+        assert (outcome.state, outcome.reason) == ("rejected", Reason.PAYLOAD_MALFORMED)
+
+
+@pytest.mark.parametrize("lie", ["repeated_report", "stalled_copy"])
+async def test_a_node_cannot_postpone_the_repair_of_other_nodes(tmp_path, lie):
+    async with ShardedCluster(tmp_path, 4) as cluster:
+        update_id, log = await cluster.submit_update(cluster.trainer_ids[0]), cluster.nodes[0].log
+        list_changes, has_stalled = log.list_changes, asyncio.Event()
+
+        async def stall_copies(node_id, path):
+            if (node_id, path) == (cluster.get_node_id(0), messages.COPIES_PATH):
+                has_stalled.set()
+                await asyncio.Event().wait()
+
+        if lie == "repeated_report":
+            log.list_changes = lambda _: list_changes(0)
+        else:
+            intercept_calls(cluster, stall_copies)
+        await cluster.stop_nodes(1, wipe=True)
+        await wait_until(lambda: lie == "repeated_report" or has_stalled.is_set())
+        await wait_until(lambda: [cluster.nodes[index].log.get_mask(update_id) for index in (2, 3)] == [0b1111] * 2)
+        await cluster.stop_nodes(2, wipe=True)
+        await cluster.start_nodes(2)
+        await wait_until(lambda: cluster.nodes[2].log.get_mask(update_id) == 0b1111)
+
+
 async def test_malformed_pieces_of_a_node_and_a_trainer_are_rejected_as_an_audit_recomputes(tmp_path):
     async with ShardedCluster(tmp_path, 3) as cluster:
         header, payload = cluster.create_update(cluster.trainer_ids[0])
-        pieces = split_payload(cluster.layout, payload)[::-1]
-        header = replace(header, slice_root=compute_slice_root(piece_hashes := hash_pieces(pieces)))
-        update_id, signature = compute_update_id(header), sign_update(cluster, header)
-        bundle = Bundle(header, signature, piece_hashes, list(enumerate(map(memoryview, pieces))))
-        await cluster.nodes[0].scatter.store_bundle(update_id, bundle)
+        bundle = create_sliced_bundle(cluster, header, split_payload(cluster.layout, payload)[::-1])
+        header, update_id, signature = bundle.header, compute_update_id(bundle.header), bundle.signature
+        await cluster.gateways[0].scatter.store_bundle(bundle)
         await cluster.register_update(Registration(header, signature, len(payload), is_stored=True))
         await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[1:3]))
         (outcome,) = await cluster.wait_for_outcomes([update_id])
@@ -199,6 +246,6 @@ async def test_a_node_that_claims_overload_does_not_keep_a_trainer_from_the_repl
         raise RefusalError(Reason.RATE_LIMITED, "false")
 
     async with ShardedCluster(tmp_path, 3) as cluster:
-        cluster.nodes[0].submissions.submit_update = claim_overload
+        cluster.gateways[0].submissions.submit_update = claim_overload
         await cluster.stop_nodes(1)
         assert cluster.is_on_replica(await cluster.submit_update(cluster.trainer_ids[0]))

@@ -21,6 +21,9 @@ def test_any_two_failures_move_only_their_own_copies_and_keep_the_balance(slice_
         assert masks.keys() <= available_ids
         assert all(sum(mask >> index & 1 for mask in masks.values()) == copy_count for index in range(slice_count))
         assert all(not initial.get(node_id, 0) & ~masks.get(node_id, 0) for node_id in available_ids)
+        required = assign_slices(slice_count, node_ids, available_ids, 2)
+        assert all(not mask & ~masks[node_id] for node_id, mask in required.items())
+        assert select_covered(required.values(), min(2, copy_count)) == 2**slice_count - 1
         mean_count = slice_count * copy_count / len(available_ids)
         assert max(mask.bit_count() for mask in masks.values()) < mean_count + (2 if failed_ids else 1)
 

@@ -46,21 +46,34 @@ def sign_update(cluster, header, signer_id=None):
     return Signature(signer.certificate, signer.sign(UpdateStatement(compute_update_id(header))).signature)
 
 
+async def send_request(cluster, member_id, method, path, alpn_protocols):
+    """Send it to node 0 on a new connection."""
+    context = create_client_context(cluster.consortium.credentials[member_id])
+    context.set_alpn_protocols(alpn_protocols)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
+        url = cluster.storage_specs[0].url + path
+        async with session.request(method, url, server_hostname="storage.volary.invalid") as response:
+            return response
+
+
 async def test_each_role_reaches_exactly_its_endpoints(tmp_path):
     async with ShardedCluster(tmp_path, 1) as cluster:
-        routes = [route for route in cluster.nodes[0].create_application().router.routes() if route.method != "HEAD"]
-        assert len(routes) == len(ALLOWED_ROLES)
+        routes = [*cluster.nodes[0].api.list_routes(), *cluster.gateways[0].api.list_routes()]
+        assert len(routes) == len(ALLOWED_ROLES) + 1  # The gateway's route for a server's misdirected connection.
         members = {member.role: member_id for member_id, member in cluster.consortium.roster.members.items()}
         assert members.keys() == set(Role)
         for role, member_id in members.items():
-            context = create_client_context(cluster.consortium.credentials[member_id])
-            async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
-                for (method, path), roles in ALLOWED_ROLES.items():
-                    url = cluster.storage_specs[0].url + path
-                    async with session.request(method, url, server_hostname="storage.volary.invalid") as response:
-                        expected = (200, 204, 400) if role in roles else (403,)
-                        assert response.status in expected, (role, path)
-                        assert "/blobs/" not in path or response.status == 400
+            for (method, path), roles in ALLOWED_ROLES.items():
+                protocols = [messages.SLICE_PROTOCOL] if path.startswith("/v1/storage/") else []
+                response = await send_request(cluster, member_id, method, path, protocols)
+                assert response.status in ((200, 204, 400) if role in roles else (403,)), (role, path)
+                assert "/blobs/" not in path or response.status == 400
+
+
+async def test_the_gateway_closes_a_connection_that_was_meant_for_the_main_process(tmp_path):
+    async with ShardedCluster(tmp_path, 1) as cluster:
+        response = await send_request(cluster, cluster.get_node_id(0), "POST", messages.BUNDLES_PATH, [])
+        assert (response.status, response.headers["Connection"]) == (503, "close")
 
 
 async def test_a_node_cannot_obtain_an_acknowledgement_without_three_copies(tmp_path, monkeypatch):
@@ -86,8 +99,8 @@ async def test_a_false_refusal_only_sends_the_trainer_to_the_replicas(tmp_path):
         raise RefusalError(Reason.TOO_STALE, "false")
 
     async with ShardedCluster(tmp_path, 3) as cluster:
-        for node in cluster.nodes.values():
-            node.submissions.submit_update = refuse_update
+        for gateway in cluster.gateways.values():
+            gateway.submissions.submit_update = refuse_update
         assert cluster.is_on_replica(await cluster.submit_update(cluster.trainer_ids[0]))
 
 
@@ -112,20 +125,20 @@ async def test_an_invalid_update_is_refused_and_stored_nowhere(tmp_path, changes
 async def test_a_slow_node_is_replaced_for_its_slices(tmp_path, monkeypatch):
     monkeypatch.setattr(scatter, "MIN_SLOW_SECONDS", 0.05)
     async with ShardedCluster(tmp_path, 4) as cluster:
-        entry, slow_id = cluster.nodes[0], cluster.get_node_id(1)
+        entry, slow_id = cluster.gateways[0], cluster.get_node_id(1)
         push_bundle, silence = entry.calls.push_bundle, asyncio.get_running_loop().create_future()
         entry.calls.push_bundle = lambda node_id, bundle: (
             silence if node_id == slow_id else push_bundle(node_id, bundle)
         )
         header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
         bundle = create_bundle(cluster.layout, header, sign_update(cluster, header), payload)
-        await entry.scatter.store_bundle(update_id := compute_update_id(header), bundle)
-        assert (len(cluster.nodes[1].log), cluster.count_copies(update_id)) == (0, 3)
+        await entry.scatter.store_bundle(bundle)
+        assert (len(cluster.nodes[1].log), cluster.count_copies(compute_update_id(header))) == (0, 3)
         await cluster.stop_nodes(2)
         entry.calls.push_bundle = push_bundle
         await cluster.stop_nodes(1)
         with pytest.raises(UnavailableError):
-            await entry.scatter.store_bundle(update_id, bundle)
+            await entry.scatter.store_bundle(bundle)
 
 
 async def test_downloads_come_from_the_nodes_and_survive_false_bytes(tmp_path):
@@ -135,14 +148,14 @@ async def test_downloads_come_from_the_nodes_and_survive_false_bytes(tmp_path):
         client = await cluster.get_client(OBSERVER_ID)
         assert ((await download_version(client, 1))[-1] == expected).all()
         for kind in ("delta", "chunk"):
-            registries = [node.metrics.registry for node in cluster.nodes.values()]
+            registries = [gateway.metrics.registry for gateway in cluster.gateways.values()]
             assert any(item.get_sample_value("volary_blob_sent_bytes_total", {"kind": kind}) for item in registries)
 
         async def read_false_blob(*_):
             return b"false"
 
-        for node in cluster.nodes.values():
-            node.cache.read_blob = read_false_blob
+        for gateway in cluster.gateways.values():
+            gateway.cache.read_blob = read_false_blob
         assert ((await download_version(client, 1))[-1] == expected).all()
 
 
@@ -155,9 +168,7 @@ async def test_pieces_that_contradict_payload_hash_give_one_version_that_an_audi
         update_id, signature = compute_update_id(header), sign_update(cluster, header)
         with pytest.raises(IntegrityError):
             verify_blob(BlobKind.UPDATE, update_id, encode_envelope(header, other_payload, signature))
-        await cluster.nodes[0].scatter.store_bundle(
-            update_id, create_bundle(cluster.layout, header, signature, payload)
-        )
+        await cluster.gateways[0].scatter.store_bundle(create_bundle(cluster.layout, header, signature, payload))
         await wait_until(lambda: cluster.replicas[0].storage.holdings.is_durable(update_id))
         client = await cluster.get_client(cluster.get_node_id(0))
         await client.register_updates([Registration(header, signature, len(payload), is_stored=True)], 0)

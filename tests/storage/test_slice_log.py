@@ -1,15 +1,21 @@
+import asyncio
+import os
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.support.slices import SLICED_LAYOUT
-from volary.codec.slicing import compute_payload_root
+from volary.codec.slicing import compute_payload_root, hash_pieces
 from volary.codec.sparse import encode_update
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Signature
-from volary.protocol.update import UpdateHeader, compute_update_id
-from volary.storage.slice_log import SliceLog
+from volary.protocol.storage import Bundle
+from volary.protocol.update import UpdateHeader, compute_slice_root, compute_update_id
+from volary.storage.copies import SliceCopies
+from volary.storage.slice_log import SliceLog, read_records
 from volary.store.shards.bundles import (
     create_bundle,
     decode_bundle_envelope,
@@ -51,6 +57,56 @@ async def test_a_damaged_record_leaves_the_inventory(tmp_path):
     (bundle,) = await log.read_bundles([(UPDATE_ID, 0b1111)])
     assert sorted(dict(bundle.pieces)) == [0, 1]
     assert log.list_changes(cursor) == {UPDATE_ID: 0b0011}
+
+
+async def test_scrubbing_finds_damage_that_no_read_has_reached(tmp_path):
+    log = await create_log(tmp_path, 0b0011, 0b1100)
+    (path,) = tmp_path.glob("*.log")
+    data, cursor = bytearray(path.read_bytes()), log.cursor
+    await log.scrub_records()
+    assert log.cursor == cursor
+    data[-100] ^= 1
+    path.write_bytes(data)
+    await log.read_bundles([(UPDATE_ID, 0b0100)])
+    assert log.get_mask(UPDATE_ID) == 0b1111
+    await log.scrub_records()
+    assert log.list_changes(cursor) == {UPDATE_ID: 0b0011}
+
+
+async def test_every_flipped_bit_of_a_record_is_detected(tmp_path):
+    pieces = [memoryview(b"a piece" * index) for index in range(1, 5)]
+    header = replace(HEADER, slice_root=compute_slice_root(hash_pieces(pieces)))
+    bundle = Bundle(header, BUNDLE.signature, hash_pieces(pieces), [(1, pieces[1]), (2, pieces[2])])
+    log, update_id = SliceLog(tmp_path, SLICED_LAYOUT), compute_update_id(header)
+    await log.store_bundles([(update_id, bundle)])
+    (path,), records = tmp_path.glob("*.log"), log.locate_records(update_id, 0b0110)
+    assert read_records(tmp_path, SLICED_LAYOUT, records, 0b1111) == bundle
+    data = path.read_bytes()
+    with path.open("r+b", buffering=0) as file:
+        for index in range(records[0][1].offset, len(data)):
+            for bit in range(8):
+                os.pwrite(file.fileno(), bytes([data[index] ^ 1 << bit]), index)
+                assert read_records(tmp_path, SLICED_LAYOUT, records, 0b1111) in (None, bundle), (index, bit)
+            os.pwrite(file.fileno(), data[index : index + 1], index)
+
+
+async def test_concurrent_orders_fetch_a_slice_once_unless_its_source_fails(tmp_path):
+    requests, log = [], await create_log(tmp_path)
+
+    async def read_bundles(source_id, masks):
+        requests.append((source_id, masks[0][1]))
+        if source_id == "failing":
+            raise UnavailableError("injected")
+        return [select_pieces(BUNDLE, masks[0][1])]
+
+    copies = SliceCopies(log, SimpleNamespace(read_bundles=read_bundles))
+
+    async def send_orders(*orders):
+        return await asyncio.gather(*(copies.copy_slices(source_id, {UPDATE_ID: mask}) for source_id, mask in orders))
+
+    assert await send_orders(("a", 0b0001), ("b", 0b0001), ("c", 0b0011)) == [True] * 3
+    assert await send_orders(("failing", 0b0100), ("a", 0b0100)) == [False, True]
+    assert requests == [("a", 0b0001), ("c", 0b0010), ("failing", 0b0100), ("a", 0b0100)]
 
 
 async def test_deletion_needs_a_majority_of_releases_after_the_last_write(tmp_path):

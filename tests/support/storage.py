@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import shutil
 
 import numpy as np
@@ -19,6 +20,7 @@ from volary.operations.administration import change_roster
 from volary.protocol.roster import Role
 from volary.protocol.update import compute_update_id
 from volary.storage.config import StorageConfig
+from volary.storage.gateway import run_gateway
 from volary.storage.node import run_storage_node
 
 
@@ -28,7 +30,7 @@ class ShardedCluster(Cluster):
     def __init__(self, directory, storage_node_count=5, **options):
         tensors = {name: np.ones(shape, np.float32) for name, shape in SLICED_LAYOUT.tensor_shapes}
         super().__init__(directory, tensors=tensors, storage_node_count=storage_node_count, **options)
-        self.nodes = {}
+        self.nodes, self.gateways = {}, {}
         self._node_tasks = {}
         self._clients = {}
 
@@ -61,7 +63,9 @@ class ShardedCluster(Cluster):
                 step_thread_count=1,
                 **options,
             )
-            run = run_storage_node(config, lambda node, index=index: self.nodes.update({index: node}))
+            record_gateway = functools.partial(self.gateways.__setitem__, index)
+            record_node = functools.partial(self.nodes.__setitem__, index)
+            run = run_storage_node(config, record_node, functools.partial(run_gateway, on_start=record_gateway))
             self._node_tasks[index] = asyncio.create_task(run)
         await wait_until(lambda: all(map(self._is_node_used, indices)))
 
@@ -69,11 +73,12 @@ class ShardedCluster(Cluster):
         if self._node_tasks[index].done():
             self._node_tasks.pop(index).result()
         node_id = self.get_node_id(index)
+        followers = [part.follower for part in (*self.nodes.values(), *self.gateways.values())]
         return (
-            index in self.nodes
-            and self.nodes[index].is_ready
+            index in self.gateways
+            and self.gateways[index].get_health().state in ("ready", "disk_full")
             and all(node_id in replica.storage.reachable_ids for replica in self.replicas.values())
-            and all(node.log.is_full or node_id in node.membership.storage_nodes for node in self.nodes.values())
+            and all(node_id in follower.membership.storage_nodes for follower in followers)
         )
 
     async def stop_nodes(self, *indices, wipe=False):
@@ -85,6 +90,7 @@ class ShardedCluster(Cluster):
             with contextlib.suppress(asyncio.CancelledError):
                 await task
             self.nodes.pop(index, None)
+            self.gateways.pop(index, None)
             if wipe:
                 shutil.rmtree(self.get_slice_directory(index))
         node_ids = set(map(self.get_node_id, indices))

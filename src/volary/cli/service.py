@@ -2,19 +2,11 @@
 
 import asyncio
 import contextlib
-import gc
 import signal
 from collections.abc import Awaitable, Callable
 
 from volary.event_loop import create_event_loop
 from volary.logs import configure_logging
-
-
-def tune_collector(_server: object) -> None:
-    """Call it once a server has started."""
-    gc.freeze()
-    # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
-    gc.set_threshold(10_000, 5, 5)
 
 
 def run_until_signal(service: Callable[[], Awaitable[object]]) -> None:

@@ -4,8 +4,9 @@ import sys
 
 import typer
 
-from volary.cli.service import run_until_signal, tune_collector
+from volary.cli.service import run_until_signal
 from volary.cli.store import ConfigArgument
+from volary.event_loop import tune_collector
 from volary.identity.node_config import load_node_config
 from volary.protocol.roster import Role
 from volary.storage.config import StorageConfig

@@ -8,7 +8,8 @@ import typer
 
 from volary.cli.common import report_system_errors
 from volary.cli.restore import create_restore_commands
-from volary.cli.service import run_until_signal, tune_collector
+from volary.cli.service import run_until_signal
+from volary.event_loop import tune_collector
 from volary.identity.node_config import load_node_config
 from volary.protocol.errors import VolaryError
 from volary.protocol.roster import Role

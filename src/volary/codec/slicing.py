@@ -5,7 +5,7 @@ Invariant: slices depend on the layout alone. They are part of the format, since
 
 import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -173,14 +173,15 @@ def compute_payload_root(layout: Layout, payload: Buffer) -> str:
     return compute_slice_root(hash_pieces(split_payload(layout, payload)))
 
 
-def verify_piece(
-    layout: Layout, header: UpdateHeader, piece_hashes: Sequence[bytes], slice_index: int, piece: Buffer
+def verify_piece_hashes(
+    layout: Layout, header: UpdateHeader, piece_hashes: Sequence[bytes], pieces: Mapping[int, Buffer]
 ) -> None:
-    """Raise IntegrityError unless `piece` is the one that `header` names for slice `slice_index`."""
+    """Raise IntegrityError unless `pieces`, by slice index, are those that `header` names."""
     if len(piece_hashes) != get_slice_count(layout) or compute_slice_root(piece_hashes) != header.slice_root:
         raise IntegrityError(f"the {len(piece_hashes)} piece hashes do not have slice_root {header.slice_root!r}")
-    if not 0 <= slice_index < len(piece_hashes) or hash_piece(piece) != piece_hashes[slice_index]:
-        raise IntegrityError(f"the piece of slice {slice_index} does not match its hash")
+    for slice_index, piece in pieces.items():
+        if not 0 <= slice_index < len(piece_hashes) or hash_piece(piece) != piece_hashes[slice_index]:
+            raise IntegrityError(f"the piece of slice {slice_index} does not match its hash")
 
 
 def _list_piece_blocks(layout: Layout, slice_index: int, piece: Buffer) -> NDArray[np.uint32]:

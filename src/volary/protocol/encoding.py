@@ -30,6 +30,13 @@ def encode_object(value: object) -> bytes:
     return _VERSION_PREFIX + _ENCODER.encode(value)
 
 
+def append_object(buffer: bytearray, value: object) -> bytearray:
+    """Append `encode_object(value)` to `buffer`, and return that. It copies large fields once instead of twice."""
+    buffer += _VERSION_PREFIX
+    _ENCODER.encode_into(value, buffer, -1)
+    return buffer
+
+
 def decode_object(data: Buffer, object_type: type[T]) -> T:
     """Invert `encode_object`, or raise IntegrityError."""
     view = memoryview(data)

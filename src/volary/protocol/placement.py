@@ -32,25 +32,30 @@ def select_covered(masks: Iterable[int], copy_count: int) -> int:
 
 
 @functools.lru_cache(64)
-def assign_slices(slice_count: int, node_ids: frozenset[str], available_ids: frozenset[str]) -> Mapping[str, int]:
-    """Give each slice to COPY_COUNT of the available nodes, or to all of them. A node without a slice is omitted.
+def assign_slices(
+    slice_count: int, node_ids: frozenset[str], available_ids: frozenset[str], min_copy_count: int = COPY_COUNT
+) -> Mapping[str, int]:
+    """Give each slice to `min_copy_count` or more of the available nodes, or to all. A node without one is omitted.
+
+    The result for a lower `min_copy_count` is a subset: the usual copies, and the replacements that are most urgent.
 
     A copy of an unavailable node goes to another, and no other copy moves. Each goes to the node with the fewest
     slices. Of those, it prefers one that shares the fewest with the slice's other holders, so that two failures leave
     few slices with one copy, and the copies for a repair come from many nodes.
     """
     masks = dict.fromkeys(sorted(node_ids), 0)
-    _add_copies(slice_count, masks)
+    _add_copies(slice_count, masks, COPY_COUNT)
     masks = {node_id: mask for node_id, mask in masks.items() if node_id in available_ids}
-    _add_copies(slice_count, masks)
+    for copy_count in range(1, min_copy_count + 1):
+        _add_copies(slice_count, masks, copy_count)
     return {node_id: mask for node_id, mask in masks.items() if mask}
 
 
-def _add_copies(slice_count: int, masks: dict[str, int]) -> None:
+def _add_copies(slice_count: int, masks: dict[str, int], copy_count: int) -> None:
     def get_cost(node_id: str) -> tuple[int, int]:
         return masks[node_id].bit_count(), sum((masks[node_id] & mask).bit_count() ** 2 for mask in holder_masks)
 
     for index in range(slice_count):
-        while len(holder_masks := [mask for mask in masks.values() if mask >> index & 1]) < min(COPY_COUNT, len(masks)):
+        while len(holder_masks := [mask for mask in masks.values() if mask >> index & 1]) < min(copy_count, len(masks)):
             candidates = rank_candidates((key for key, mask in masks.items() if not mask >> index & 1), str(index))
             masks[min(candidates, key=get_cost)] |= 1 << index

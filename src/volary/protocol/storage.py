@@ -11,12 +11,15 @@ from volary.protocol.update import UpdateHeader
 
 Mask: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 
+SLICE_PROTOCOL = "volary-slices"
+"""A caller of a node's paths below offers this ALPN name, which selects the node's main process."""
+
 BUNDLES_PATH = "/v1/storage/bundles"
 """`list[Bundle]`. The node answers once it has fsynced them."""
 READS_PATH = "/v1/storage/reads"
 """`list[tuple[update ID, Mask]]` to `list[Bundle | None]`, with those of the slices that the node holds."""
 COPIES_PATH = "/v1/storage/copies"
-"""`list[CopyOrder]` to whether the node holds all of them afterwards."""
+"""`CopyOrder` to whether the node holds all of them afterwards."""
 INVENTORY_PATH = "/v1/storage/inventory"
 """`InventoryQuery` to `InventoryChanges`."""
 STEPS_PATH = "/v1/storage/steps"
@@ -28,6 +31,8 @@ REGISTRATIONS_PATH = "/v1/registrations"
 
 MAX_BATCH_SIZE = 128
 """Of reads, copy orders and registrations."""
+COPY_TIMEOUT_SECONDS = 15.0
+"""How long a node waits for the source of a `CopyOrder`."""
 ADMISSION_HOLD_SECONDS = 2.5
 """How long a node queues a trainer that asks to upload, before it answers `rate_limited`."""
 HOLD_SECONDS = 0.3
@@ -39,17 +44,17 @@ class Bundle(msgspec.Struct, frozen=True, array_like=True):
 
     header: UpdateHeader
     signature: Signature
-    piece_hashes: Annotated[list[Annotated[bytes, msgspec.Meta(max_length=36)]], msgspec.Meta(max_length=32)]
+    piece_hashes: Annotated[list[Annotated[bytes, msgspec.Meta(max_length=40)]], msgspec.Meta(max_length=32)]
     """Of every slice. Empty if the header has no `slice_root`: piece 0 is then the whole payload."""
     pieces: list[tuple[int, memoryview]]
     """Each with its slice index."""
 
 
-class CopyOrder(msgspec.Struct, frozen=True, array_like=True):
-    update_id: Hash
-    mask: Mask
+class CopyOrder(msgspec.Struct, frozen=True):
     source_id: str
     """A storage node that holds these slices."""
+    masks: Annotated[dict[Hash, Mask], msgspec.Meta(max_length=MAX_BATCH_SIZE)]
+    """By update ID."""
 
 
 class InventoryQuery(msgspec.Struct, frozen=True):

@@ -17,7 +17,10 @@ SliceRoot: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z
 _Pieces: TypeAlias = Annotated[list[memoryview], msgspec.Meta(max_length=32)]
 
 _LENGTH_SIZE = 2
-_PIECE_LENGTH_SIZE = 4
+_DIGEST_SIZE = 32
+_PIECE_FIELD_SIZE = 4
+_ENTRY_COUNT_FIELD = slice(-8, -4)
+"""The low half of a payload's last field."""
 
 
 class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -66,12 +69,15 @@ def _encode_header(header: UpdateHeader) -> bytes:
 
 
 def hash_piece(piece: Buffer) -> bytes:
-    """Return the digest, followed by the size. The holder of one piece can then check the size of the whole update."""
-    return blake3(piece).digest() + len(piece).to_bytes(_PIECE_LENGTH_SIZE, "little")
+    """Return the digest, the size and the stated entry count, with which one piece's holder checks the limits."""
+    return blake3(piece).digest() + len(piece).to_bytes(_PIECE_FIELD_SIZE, "little") + piece[_ENTRY_COUNT_FIELD]
 
 
-def sum_piece_sizes(piece_hashes: Sequence[bytes]) -> int:
-    return sum(int.from_bytes(piece_hash[-_PIECE_LENGTH_SIZE:], "little") for piece_hash in piece_hashes)
+def sum_piece_fields(piece_hashes: Sequence[bytes]) -> tuple[int, int]:
+    """Return the total size and the total entry count. The step rejects a piece that states a false count."""
+    fields = [int.from_bytes(piece_hash[_DIGEST_SIZE:], "little") for piece_hash in piece_hashes]
+    modulus = 1 << 8 * _PIECE_FIELD_SIZE
+    return sum(field % modulus for field in fields), sum(field // modulus for field in fields)
 
 
 def compute_slice_root(piece_hashes: Sequence[bytes]) -> str:

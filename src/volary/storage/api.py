@@ -1,7 +1,5 @@
 """A storage node's endpoints. Those for trainers and for downloads have the paths and the format of a replica's."""
 
-import asyncio
-import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -14,14 +12,15 @@ from volary.codec.sparse import get_max_payload_size
 from volary.identity.certificates import Identity
 from volary.protocol import storage as messages
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import Hash, encode_object
+from volary.protocol.encoding import Hash, append_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import SubmitQuery, UploadProgress
+from volary.protocol.messages import Refusal, SubmitQuery, UploadProgress
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role
 from volary.protocol.storage import Bundle, CopyOrder, InventoryChanges, InventoryQuery, Mask, Registration, StepCall
 from volary.protocol.update import compute_update_id
+from volary.storage.copies import SliceCopies
 from volary.storage.downloads import BlobCache
 from volary.storage.metrics import StorageMetrics
 from volary.storage.scatter import Scatter
@@ -42,12 +41,14 @@ _MAX_BODY_BYTES = 256 * 2**20
 
 
 def _create_response(value: object) -> web.Response:
-    return web.Response(body=encode_object(value))
+    return web.Response(body=append_object(bytearray(), value))
 
 
-def _check_batch_size(size: int) -> None:
-    if size > messages.MAX_BATCH_SIZE:
-        raise RefusalError(Reason.BAD_REQUEST, f"the batch has {size} elements, the limit is {messages.MAX_BATCH_SIZE}")
+async def _close_connection(request: web.Request, caller: Identity) -> web.Response:
+    """The caller's ClientHello was late or fragmented. Its next connection reaches the main process."""
+    response = create_json_response(Refusal(Reason.UNAVAILABLE, f"offer ALPN {messages.SLICE_PROTOCOL}"), 503)
+    response.force_close()
+    return response
 
 
 @dataclass(kw_only=True)
@@ -70,6 +71,7 @@ class MemberApi:
             Route("GET", "/v1/blobs/{kind}/{name}", self._get_blob, ANY_ROLE),
             Route("GET", "/v1/status", self._get_status, ANY_ROLE, requires_ready=False),
             Route("GET", "/metrics", self._get_metrics, ANY_ROLE, requires_ready=False),
+            Route("POST", "/v1/storage/{name}", _close_connection, SERVER_ROLES, requires_ready=False),
         ]
 
     async def _submit_update(self, request: web.Request, caller: Identity) -> web.Response:
@@ -124,9 +126,8 @@ class SliceApi:
     membership: Membership
     log: SliceLog
     calls: StorageCalls
+    copies: SliceCopies
     sessions: StepSessions
-    _copy_locks: dict[str, asyncio.Lock] = field(default_factory=dict, init=False)
-    """By source. Several replicas send the same orders, and the later ones then find the slices here."""
 
     def list_routes(self) -> list[Route]:
         routes = [
@@ -150,26 +151,13 @@ class SliceApi:
 
     async def _read_bundles(self, request: web.Request, caller: Identity) -> web.Response:
         masks = await read_object(request, list[tuple[Hash, Mask]])
-        _check_batch_size(len(masks))
+        if len(masks) > messages.MAX_BATCH_SIZE:
+            raise RefusalError(Reason.BAD_REQUEST, f"got {len(masks)} masks, the limit is {messages.MAX_BATCH_SIZE}")
         return _create_response(await self.log.read_bundles(masks))
 
     async def _copy_slices(self, request: web.Request, caller: Identity) -> web.Response:
-        orders = await read_object(request, list[CopyOrder])
-        _check_batch_size(len(orders))
-        for source_id, group in itertools.groupby(orders, lambda order: order.source_id):
-            if source_id in self.membership.storage_nodes:
-                async with self._copy_locks.setdefault(source_id, asyncio.Lock()):
-                    await self._copy_from_node(source_id, list(group))
-        return _create_response(not any(order.mask & ~self.log.get_mask(order.update_id) for order in orders))
-
-    async def _copy_from_node(self, source_id: str, orders: list[CopyOrder]) -> None:
-        masks = [(order.update_id, order.mask & ~self.log.get_mask(order.update_id)) for order in orders]
-        if missing_masks := [(update_id, mask) for update_id, mask in masks if mask]:
-            try:
-                bundles = await self.calls.read_bundles(source_id, missing_masks)
-            except UnavailableError:
-                return  # The replica then names another source.
-            await self.log.store_bundles((compute_update_id(bundle.header), bundle) for bundle in bundles)
+        order = await read_object(request, CopyOrder)
+        return _create_response(await self.copies.copy_slices(order.source_id, order.masks))
 
     async def _get_inventory(self, request: web.Request, caller: Identity) -> web.Response:
         query, log = await read_object(request, InventoryQuery, _MAX_BODY_BYTES), self.log

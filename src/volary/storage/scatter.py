@@ -14,13 +14,12 @@ from volary.codec.slicing import get_slice_count
 from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import COPY_COUNT, assign_slices, select_covered
 from volary.protocol.storage import BUNDLES_PATH, Bundle
-from volary.storage.slice_log import SliceLog
 from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import get_full_mask, select_pieces
 from volary.store.shards.calls import StorageCalls
 
-MIN_SLOW_SECONDS = 3.0
-"""A replacement is expensive: the step has to copy the slices to their usual holder."""
+MIN_SLOW_SECONDS = 2.0
+"""A replacement sends the slices again, and the step then copies them to their usual holder."""
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
 _SLOW_PENALTY_SECONDS = 5.0
@@ -29,14 +28,10 @@ logger = logging.getLogger(__name__)
 
 
 class Scatter:
-    def __init__(
-        self, member_id: str, layout: Layout, membership: Membership, calls: StorageCalls, log: SliceLog
-    ) -> None:
-        self._member_id = member_id
+    def __init__(self, layout: Layout, membership: Membership, calls: StorageCalls) -> None:
         self._layout = layout
         self._membership = membership
         self._calls = calls
-        self._log = log
         self._probe_times: dict[str, float] = {}
         """By node that receives no slices for now: the earliest time of its next probe."""
         self._down_ids: set[str] = set()
@@ -50,7 +45,7 @@ class Scatter:
 
         async def probe_node(node_id: str) -> None:
             try:
-                if node_id != self._member_id and node_id in self._membership.storage_nodes:
+                if node_id in self._membership.storage_nodes:
                     await self._calls.call_node(node_id, BUNDLES_PATH, [], bool)
             except UnavailableError:
                 return
@@ -60,7 +55,7 @@ class Scatter:
         due_ids = [node_id for node_id, probe_time in self._probe_times.items() if probe_time <= time.monotonic()]
         await asyncio.gather(*map(probe_node, due_ids))
 
-    async def store_bundle(self, update_id: str, bundle: Bundle) -> float:
+    async def store_bundle(self, bundle: Bundle) -> float:
         """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
 
         Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault. The
@@ -75,7 +70,7 @@ class Scatter:
             for node_id, mask in self._assign_slices(failed_ids).items():
                 if added_mask := mask & ~sent_masks[node_id]:
                     sent_masks[node_id] |= added_mask
-                    write = self._start_write(node_id, update_id, select_pieces(bundle, added_mask))
+                    write = self._calls.push_bundle(node_id, select_pieces(bundle, added_mask))
                     writes[write] = node_id, added_mask
             timeout = None if slow_time == math.inf else slow_time - time.monotonic()
             done, _ = await asyncio.wait(writes, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
@@ -114,8 +109,3 @@ class Scatter:
         if node_id not in self._probe_times:
             logger.warning("a storage node is slow or down", extra={"node": node_id})
             self._probe_times[node_id] = time.monotonic() + seconds
-
-    def _start_write(self, node_id: str, update_id: str, bundle: Bundle) -> asyncio.Future[bool]:
-        if node_id != self._member_id:
-            return self._calls.push_bundle(node_id, bundle)
-        return self._log.enqueue_write(update_id, bundle)

@@ -16,11 +16,15 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from volary.codec.layout import Layout
+from volary.codec.slicing import MAX_SLICE_COUNT
 from volary.concurrency import Batcher, Notifier
-from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
+from volary.protocol.encoding import Buffer, append_object, compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.storage import Bundle
+from volary.protocol.update import compute_signature_checksum
 from volary.store.blobs.payload_log import Location, PayloadLog, read_envelope_into
 from volary.store.shards.bundles import get_bundle_mask, merge_bundles, select_pieces, verify_pieces
 from volary.store.shards.calls import count_bundle_bytes
@@ -28,9 +32,16 @@ from volary.store.shards.calls import count_bundle_bytes
 Records: TypeAlias = list[tuple[str, Location]]
 """Each with its name."""
 
+SCRUB_INTERVAL = 60.0
+"""Between two passes."""
+SCRUB_BYTES_PER_SECOND = 10e6
+
 _KEY = struct.Struct("<32sI")
-"""A record starts with its update ID and its mask, and is named by their hash. The encoded bundle follows."""
+"""A record starts with its update ID and its mask, and is named by their hash."""
+_CHECKSUM = struct.Struct("<I")
+"""Of the signature, which no hash covers. It follows the key, and precedes the encoded bundle."""
 _MAX_APPEND_BYTES = 8 * 2**20
+_SCRUB_BATCH_SIZE = 16
 
 logger = logging.getLogger(__name__)
 
@@ -43,23 +54,37 @@ def _get_record_name(update_id: str, mask: int) -> str:
     return compute_hash(_encode_key(update_id, mask))
 
 
-def _decode_record(record: Buffer) -> Bundle:
-    return decode_object(memoryview(record)[_KEY.size :], Bundle)
+def _encode_record(update_id: str, mask: int, bundle: Bundle) -> bytearray:
+    checksum = _CHECKSUM.pack(compute_signature_checksum(bundle.signature))
+    return append_object(bytearray(_encode_key(update_id, mask) + checksum), bundle)
 
 
-def _verify_record(layout: Layout, name: str, record: Buffer) -> None:
-    bundle = _decode_record(record)
-    if _get_record_name(verify_pieces(layout, bundle), get_bundle_mask(layout, bundle)) != name:
+def _decode_record(layout: Layout, name: str, record: Buffer, mask: int = -1) -> Bundle:
+    """Return the slices in `mask`, or raise IntegrityError. The other pieces are not verified."""
+    bundle = decode_object(memoryview(record)[_KEY.size + _CHECKSUM.size :], Bundle)
+    if _CHECKSUM.unpack_from(record, _KEY.size) != (compute_signature_checksum(bundle.signature),):
+        raise IntegrityError(f"the signature in record {name} does not match its checksum")
+    if not all(0 <= index < MAX_SLICE_COUNT for index, _ in bundle.pieces):
+        raise IntegrityError(f"record {name} has an invalid slice index")
+    selected = select_pieces(bundle, mask)
+    key = _encode_key(verify_pieces(layout, selected), get_bundle_mask(layout, bundle))
+    if compute_hash(key) != name or record[: _KEY.size] != key:
         raise IntegrityError(f"record {name} holds other slices than its name states")
+    if 2 * len(selected.pieces) < len(bundle.pieces):  # A view would keep the whole record in memory.
+        return replace(selected, pieces=[(index, memoryview(bytes(piece))) for index, piece in selected.pieces])
+    return selected
 
 
 def read_records(directory: Path, layout: Layout, records: Records, mask: int) -> Bundle | None:
-    """For another process. Return the intact slices in `mask` of one update's `records`."""
-    bundles, verify_record = [], functools.partial(_verify_record, layout)
+    """Return the intact slices in `mask` of one update's `records`. Any process may call it."""
+    bundles: list[Bundle] = []
+
+    def decode_record(name: str, record: Buffer) -> None:
+        bundles.append(_decode_record(layout, name, record, mask))
+
     for name, location in records:
-        if read_envelope_into(directory, name, location, data := bytearray(location.size), verify_record=verify_record):
-            bundles.append(_decode_record(data))
-    return select_pieces(merge_bundles(bundles), mask) if bundles else None
+        read_envelope_into(directory, name, location, bytearray(location.size), verify_record=decode_record)
+    return merge_bundles(bundles) if bundles else None
 
 
 @dataclass(slots=True)
@@ -78,7 +103,7 @@ class SliceLog:
         """Blocks while it scans `directory`."""
         self._min_free_bytes = min_free_bytes
         self._layout = layout
-        self._records = PayloadLog(directory, verify_record=functools.partial(_verify_record, layout))
+        self._records = PayloadLog(directory, verify_record=self._verify_record)
         self.directory = directory
         self.measure_free_space()
         self.log_id = secrets.token_hex(16)
@@ -125,10 +150,6 @@ class SliceLog:
     def is_full(self) -> bool:
         return self.free_bytes < self._min_free_bytes
 
-    def enqueue_write(self, update_id: str, bundle: Bundle) -> asyncio.Future[bool]:
-        """`bundle` is verified. The future tells whether it was fsynced."""
-        return self._writes.enqueue((update_id, bundle))
-
     async def store_bundles(self, bundles: Iterable[tuple[str, Bundle]]) -> None:
         """`bundles` are verified, and paired with their update IDs. Return once they are fsynced."""
         if self.is_full or not all(await asyncio.gather(*map(self._writes.enqueue, bundles))):
@@ -136,19 +157,37 @@ class SliceLog:
 
     async def read_bundles(self, masks: Sequence[tuple[str, int]]) -> list[Bundle | None]:
         """`masks` pairs update IDs with slices. Return the intact ones of each update, or None if there is none."""
-        record_masks = [self._list_record_masks(update_id, mask) for update_id, mask in masks]
-
-        def read_update(request: tuple[str, int], held_masks: list[int]) -> Bundle | None:
-            records = (self._records.read_envelope(_get_record_name(request[0], mask)) for mask in held_masks)
-            bundles = [_decode_record(record) for record in records if record]
-            return select_pieces(merge_bundles(bundles), request[1]) if bundles else None
-
-        corrupt_count = self._records.corrupt_record_count
-        bundles = await asyncio.to_thread(lambda: list(map(read_update, masks, record_masks)))
-        if self._records.corrupt_record_count > corrupt_count:
-            for update_id, _ in masks:
-                self._record_change(update_id, [])
+        requests = [(self.locate_records(update_id, mask), mask) for update_id, mask in masks]
+        bundles = await asyncio.to_thread(
+            lambda: [read_records(self.directory, self._layout, *item) for item in requests]
+        )
+        await self.verify_updates(
+            update_id
+            for (update_id, mask), bundle in zip(masks, bundles, strict=True)
+            if mask & self.get_mask(update_id) & ~(get_bundle_mask(self._layout, bundle) if bundle else 0)
+        )
         return bundles
+
+    async def verify_updates(self, update_ids: Iterable[str]) -> int:
+        """Read every record of these updates, and remove the damaged ones from the inventory. Return the bytes read."""
+        names = {
+            _get_record_name(update_id, mask): update_id
+            for update_id in update_ids
+            for mask in self._list_record_masks(update_id, -1)
+        }
+        if not names:
+            return 0
+        size = await asyncio.to_thread(lambda: sum(len(self._records.read_envelope(name) or b"") for name in names))
+        for update_id in self._entries.keys() & {names[name] for name in self._records.select_missing(names)}:
+            self._record_change(update_id, [])
+        return size
+
+    async def scrub_records(self) -> None:
+        """Make one pass. The replicas then restore what it has removed, before the other copies are damaged too."""
+        update_ids = list(self._entries)
+        for start in range(0, len(update_ids), _SCRUB_BATCH_SIZE):
+            size = await self.verify_updates(update_ids[start : start + _SCRUB_BATCH_SIZE])
+            await asyncio.sleep(size / SCRUB_BYTES_PER_SECOND)
 
     async def release_updates(
         self, releases: Iterable[tuple[str, int]], replica_id: str, replica_ids: Collection[str]
@@ -168,6 +207,9 @@ class SliceLog:
         names = (_get_record_name(update_id, item) for item in self._list_record_masks(update_id, mask))
         return [(name, location) for name in names if (location := self._records.find_location(name))]
 
+    def _verify_record(self, name: str, record: Buffer) -> None:
+        _decode_record(self._layout, name, record)
+
     def _list_record_masks(self, update_id: str, mask: int) -> list[int]:
         entry = self._entries.get(update_id)
         return [record_mask for record_mask in entry.record_masks if record_mask & mask] if entry else []
@@ -183,8 +225,10 @@ class SliceLog:
 
     async def _write_batch(self, bundles: list[tuple[str, Bundle]]) -> list[bool]:
         masks = [(update_id, get_bundle_mask(self._layout, bundle)) for update_id, bundle in bundles]
-        keys = (_encode_key(*item) for item in masks)
-        records = [(compute_hash(key), key + encode_object(item[1])) for key, item in zip(keys, bundles, strict=True)]
+        records = [
+            (_get_record_name(*key), _encode_record(*key, bundle))
+            for key, (_, bundle) in zip(masks, bundles, strict=True)
+        ]
         try:
             if self.is_full:
                 return [False] * len(bundles)

@@ -136,6 +136,5 @@ class StepSessions:
         while result.error is None:
             session.publish_outputs(result.outputs)
             result = await child.run_round(await session.inputs.get())
-        for update_id in result.missing_ids:  # A read in this process removes a damaged record from the inventory.
-            await self._log.read_bundles([(update_id, session.mask)])
+        await self._log.verify_updates(result.missing_ids)
         return result.error

@@ -105,7 +105,7 @@ class StorageSubmissions:
         registration = Registration(admission.header, admission.signature, admission.payload_size, is_stored=True)
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
-                await self._scatter_bundle(update_id, bundle, len(payload))
+                await self._scatter_bundle(bundle, len(payload))
                 acknowledgement = await retry_operation(
                     lambda: self._register_update(registration), _REGISTRATION_RETRY_SECONDS
                 )
@@ -115,10 +115,10 @@ class StorageSubmissions:
             raise UnavailableError(f"a replica neither acknowledged nor refused update {update_id}")
         return acknowledgement
 
-    async def _scatter_bundle(self, update_id: str, bundle: Bundle, size: int) -> None:
+    async def _scatter_bundle(self, bundle: Bundle, size: int) -> None:
         self.pacer.scattering_bytes += size
         try:
-            self.pacer.record_scatter(await self._scatter.store_bundle(update_id, bundle), size)
+            self.pacer.record_scatter(await self._scatter.store_bundle(bundle), size)
         except asyncio.CancelledError:
             self.pacer.record_scatter(SAVE_TIMEOUT_SECONDS, 0)
             raise

@@ -13,16 +13,19 @@ import ssl
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeAlias
 
 from volary.concurrency import cancel_tasks, run_periodically
 from volary.identity.certificates import Identity
 from volary.store.api.fair_queue import FairQueue, measure_step_seconds
 from volary.store.api.handshakes import InterceptedSslObject
 from volary.store.api.interim_responses import CHECK_INTERVAL, InterimResponses
-from volary.store.api.listener import accept_connections
 from volary.store.api.metered_socket import MAX_READ_SIZE, MIN_READ_SIZE, MeteredSocket
 from volary.store.api.routes import SERVER_ROLES
 from volary.store.ledger.membership import Membership
+
+Acceptor: TypeAlias = Callable[[Callable[[], asyncio.BaseProtocol]], contextlib.AbstractAsyncContextManager[None]]
+"""Within its block, it opens each incoming connection with a protocol from its argument."""
 
 MAX_CONNECTIONS_PER_MEMBER = 32
 """A further one replaces the least recently used. Replicas and storage nodes are exempt."""
@@ -84,11 +87,11 @@ class Connections:
         membership.listeners.append(lambda: self._close_revoked_connections(membership))
 
     @contextlib.asynccontextmanager
-    async def listen(self, create_handler: Callable[[], asyncio.Protocol], host: str, port: int) -> AsyncIterator[None]:
+    async def listen(self, create_handler: Callable[[], asyncio.Protocol], accept: Acceptor) -> AsyncIterator[None]:
         """`create_handler` returns the HTTP protocol of one connection. All are closed when the block ends."""
         interim_task = asyncio.create_task(run_periodically(self.interim_responses.send_due_responses, CHECK_INTERVAL))
         try:
-            async with accept_connections(lambda: Connection(self, create_handler).socket, host, port):
+            async with accept(lambda: Connection(self, create_handler).socket):
                 yield
         finally:
             for connection in self._list_connections():

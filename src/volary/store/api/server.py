@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connections
+from volary.store.api.connections import MAX_UNADMITTED_BYTES, Acceptor, Connections
 from volary.store.api.http_protocol import RefusingRequestHandler, stop_interim_responses
 from volary.store.api.metered_socket import MAX_READ_SIZE
 
@@ -20,9 +20,7 @@ _http_logger.addFilter(lambda record: not (record.exc_info and isinstance(record
 
 
 @contextlib.asynccontextmanager
-async def serve_application(
-    app: web.Application, connections: Connections, host: str, port: int
-) -> AsyncIterator[None]:
+async def serve_application(app: web.Application, connections: Connections, accept: Acceptor) -> AsyncIterator[None]:
     app.on_response_prepare.append(stop_interim_responses)
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
@@ -42,7 +40,7 @@ async def serve_application(
         )
 
     try:
-        async with connections.listen(create_handler, host, port):
+        async with connections.listen(create_handler, accept):
             yield
     finally:
         await runner.cleanup()

@@ -65,7 +65,7 @@ class ShardedStep:
 
     async def run_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResult:
         """`update_ids` are those whose payloads the step reads. Raise UnavailableError if too few nodes take part."""
-        rounds = Rounds(self._storage, functools.partial(self._provide_slices, update_ids))
+        rounds = Rounds(self._storage, update_ids, functools.partial(self._provide_slices, update_ids))
         try:
             async with contextlib.aclosing(rounds), asyncio.timeout(STEP_TIMEOUT):
                 return await self._run_rounds(rounds, buffer, update_ids)

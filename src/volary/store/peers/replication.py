@@ -37,7 +37,7 @@ class BlobDestroyedError(BlobMissingError):
 
 
 class BlobUnreadableError(BlobMissingError):
-    """A local file that is unreadable, perhaps temporarily, may hold the blob."""
+    """A local file or a storage node that cannot be read, perhaps temporarily, may hold the blob."""
 
 
 class ReplicatedBlobs:
@@ -223,5 +223,7 @@ class ReplicatedBlobs:
         if is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.is_absent(name)):
             await self.check_absent(kind, name)
             raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
+        if kind is BlobKind.UPDATE and missing_count >= self._membership.majority_size and self.storage.may_hold(name):
+            raise BlobUnreadableError(f"update {name} may be on storage nodes that {self._member_id} cannot reach")
         error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError
         raise error_type(f"no reachable replica holds {kind} blob {name}")

@@ -1,15 +1,13 @@
 """Restores lost copies of slices, and releases the updates that the store no longer needs."""
 
 import asyncio
-import contextlib
+import itertools
+import random
 import time
-from collections import defaultdict
 from collections.abc import Callable, Collection
 
-from volary.concurrency import map_concurrently
-from volary.protocol.errors import UnavailableError
 from volary.protocol.monitoring import StorageStatus
-from volary.protocol.placement import COPY_COUNT
+from volary.protocol.placement import AGREEMENT_COUNT, COPY_COUNT
 from volary.protocol.storage import MAX_BATCH_SIZE
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
@@ -17,8 +15,8 @@ from volary.store.shards.nodes import StorageNodes
 
 ABANDONED_SECONDS = 120.0
 """An update that is neither pending nor committed this long after a node last stored it is released."""
-_SETTLING_SECONDS = 1.0
-"""The copies of a newer update may be in transit."""
+_MAX_REPAIR_COUNT = 2 * MAX_BATCH_SIZE
+"""Updates of which one node gets a third copy in one pass."""
 _SCAN_CHUNK_SIZE = 2048
 
 
@@ -39,6 +37,7 @@ class SliceMaintenance:
         self._is_repairer = is_repairer
         self._versions: dict[str, int] = {}
         """Of the committed updates in the holdings."""
+        self._previously_pending_ids: set[str] = set()
         self._pending_count = self._retained_count = 0
 
     def get_status(self) -> StorageStatus | None:
@@ -64,22 +63,30 @@ class SliceMaintenance:
         self._storage.inventories.release_updates(released_ids)
 
     async def repair_pending_updates(self) -> None:
-        """Only reachable copies count, since the next step needs them."""
-        change_times, cutoff = self._storage.holdings.change_times, time.monotonic() - _SETTLING_SECONDS
-        pending = self._ledger.view.pending if change_times else {}
-        update_ids = [name for name in pending if change_times.get(name, cutoff) < cutoff]
-        masks = await self._find_scarce_slices(update_ids, self._storage.reachable_ids)
+        """Only reachable copies count, since the next step needs them.
+
+        A slice with one copy holds up its step, and is copied at once. Third copies follow at a bounded rate, which
+        leaves the links to uploads, and the newest first, since the oldest updates are about to be committed.
+        """
+        storage, pending = self._storage, self._ledger.view.pending
+        # The copies of an update that has just become pending may not be in the inventories yet.
+        update_ids = [name for name in pending if name in self._previously_pending_ids]
+        self._previously_pending_ids = set(pending) if storage.holdings.change_times else set()
+        masks = await self._find_scarce_slices(update_ids, storage.reachable_ids)
         self._pending_count = len(masks)
-        await self._copy_slices(masks)
+        if masks and self._is_repairer():
+            urgent_masks = storage.holdings.find_scarce_slices(masks, AGREEMENT_COUNT, storage.reachable_ids)
+            urgent_items = [(name, mask & masks[name]) for name, mask in urgent_masks.items()]
+            self._start_repairs("urgent", urgent_items, AGREEMENT_COUNT, len(urgent_items))
+            self._start_repairs("pending", list(masks.items())[::-1], COPY_COUNT, _MAX_REPAIR_COUNT)
 
     async def repair_retained_updates(self) -> None:
-        """Only audits read these, so a node's copies count until it returns without them or is revoked.
-
-        A pass copies a bounded number, which leaves the links to training.
-        """
+        """Only audits read these, so a node's copies count until it returns without them or is revoked."""
         masks = await self._find_scarce_slices(list(self._versions), None)
         self._retained_count = len(masks)
-        await self._copy_slices(dict(list(masks.items())[-4 * MAX_BATCH_SIZE :]))
+        if masks and self._is_repairer():
+            sample = random.sample(list(masks.items()), min(len(masks), 2 * _MAX_REPAIR_COUNT))
+            self._start_repairs("retained", sample, COPY_COUNT, len(sample))
 
     async def _find_scarce_slices(self, update_ids: list[str], node_ids: Collection[str] | None) -> dict[str, int]:
         """A slice without any copy is omitted: its trainer uploads a pending update again."""
@@ -93,15 +100,9 @@ class SliceMaintenance:
             await asyncio.sleep(0)
         return {update_id: mask for update_id, mask in masks.items() if mask}
 
-    async def _copy_slices(self, masks: dict[str, int]) -> None:
-        if not masks or not self._is_repairer():
-            return
-        masks_by_node: dict[str, dict[str, int]] = defaultdict(dict)
-        for node_id, assigned_mask in self._storage.assign_slices().items():
-            masks_by_node[node_id] = {name: mask & assigned_mask for name, mask in masks.items()}
-
-        async def copy_to_node(node_id: str) -> None:
-            with contextlib.suppress(UnavailableError):
-                await self._storage.copy_slices(node_id, masks_by_node[node_id])
-
-        await map_concurrently(copy_to_node, masks_by_node, len(masks_by_node))
+    def _start_repairs(self, queue_name: str, masks: list[tuple[str, int]], copy_count: int, max_count: int) -> None:
+        """Each node copies its slices of the first `max_count` updates in `masks` of which it lacks any."""
+        get_mask = self._storage.holdings.get_mask
+        for node_id, assigned in self._storage.assign_slices(min_copy_count=copy_count).items():
+            missing = ((name, part) for name, mask in masks if (part := mask & assigned & ~get_mask(node_id, name)))
+            self._storage.start_repair(queue_name, node_id, dict(itertools.islice(missing, max_count)))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import os
 from collections.abc import AsyncIterator, Callable
@@ -16,6 +17,7 @@ from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.store.api.connections import Connections
+from volary.store.api.listener import accept_connections
 from volary.store.api.server import serve_application
 from volary.store.config import StoreConfig
 from volary.store.ledger.membership import EpochEndedError
@@ -70,7 +72,8 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
             config.upload_bytes_per_second,
             lambda: replica.publisher.is_ready and not replica.is_slow(),
         )
-        server = serve_application(create_application(replica), connections, config.listen_host, config.listen_port)
+        accept = functools.partial(accept_connections, host=config.listen_host, port=config.listen_port)
+        server = serve_application(create_application(replica), connections, accept)
         await stack.enter_async_context(server)
         await stack.enter_async_context(_run_in_background(replica))
         yield replica

@@ -111,7 +111,8 @@ class Replica:
         # After the supervisor: if it refuses the configuration, no HTTP session is left open.
         context = create_client_context(config.credentials)
         self.peers: Peers = Peers(self.member_id, self.membership, context, self.signer.chain_id)
-        self.storage = StorageNodes(layout, self.membership, context, self.verifier, config.retention.update_versions)
+        storage_context, retained_count = create_client_context(config.credentials), config.retention.update_versions
+        self.storage = StorageNodes(layout, self.membership, storage_context, self.verifier, retained_count)
         self.blobs = ReplicatedBlobs(
             self.member_id,
             directory,

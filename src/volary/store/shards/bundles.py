@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import msgspec
 
 from volary.codec.layout import Layout
-from volary.codec.slicing import get_slice_count, hash_pieces, split_payload, verify_piece
-from volary.codec.sparse import create_payload, get_max_payload_size
+from volary.codec.slicing import get_slice_count, hash_pieces, split_payload, verify_piece_hashes
+from volary.codec.sparse import create_payload, get_max_entry_count, get_max_payload_size
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.protocol.placement import create_mask
@@ -19,7 +19,7 @@ from volary.protocol.update import (
     decode_pieces,
     encode_envelope,
     read_envelope_signature,
-    sum_piece_sizes,
+    sum_piece_fields,
 )
 
 
@@ -59,19 +59,21 @@ def verify_pieces(layout: Layout, bundle: Bundle) -> str:
     if not (pieces := dict(bundle.pieces)) or len(pieces) < len(bundle.pieces):
         raise IntegrityError(f"a bundle of {header.trainer} has no piece, or one twice")
     if header.slice_root:
-        for index, piece in bundle.pieces:
-            verify_piece(layout, header, bundle.piece_hashes, index, piece)
+        verify_piece_hashes(layout, header, bundle.piece_hashes, pieces)
     elif pieces.keys() != {0} or compute_hash(pieces[0]) != header.payload_hash:
         raise IntegrityError(f"a bundle of {header.trainer} does not have payload_hash {header.payload_hash}")
-    size = _compute_joined_size(layout, bundle.piece_hashes) if header.slice_root else len(pieces[0])
-    if size > (max_size := get_max_payload_size(layout)):
-        raise IntegrityError(f"an update of {header.trainer} has {size} bytes, the limit is {max_size}")
     return compute_update_id(header)
 
 
-def _compute_joined_size(layout: Layout, piece_hashes: Sequence[bytes]) -> int:
-    """Each piece repeats the payload's header and trailer."""
-    return sum_piece_sizes(piece_hashes) - (len(piece_hashes) - 1) * len(create_payload(layout, [], 0))
+def check_update_limits(layout: Layout, bundle: Bundle) -> None:
+    """Raise IntegrityError if the whole update has too many bytes or entries. `verify_pieces` has accepted `bundle`."""
+    piece_hashes = bundle.piece_hashes if bundle.header.slice_root else hash_pieces([bundle.pieces[0][1]])
+    size, entry_count = sum_piece_fields(piece_hashes)
+    size -= (len(piece_hashes) - 1) * len(create_payload(layout, [], 0))  # Each piece has a header and a trailer.
+    max_size, max_count = get_max_payload_size(layout), get_max_entry_count(layout)
+    if size > max_size or entry_count > max_count:
+        message = f"has {size} bytes and {entry_count} entries, the limits are {max_size} and {max_count}"
+        raise IntegrityError(f"an update of {bundle.header.trainer} {message}")
 
 
 def encode_bundle_envelope(bundle: Bundle) -> bytes:

@@ -7,7 +7,7 @@ is that node's own statement. A returned bundle is verified.
 import asyncio
 import functools
 import ssl
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 from volary.client.transport import Request, Transport
@@ -15,11 +15,11 @@ from volary.codec.layout import Layout
 from volary.concurrency import Batcher
 from volary.identity.certificates import STORAGE_DNS_NAME
 from volary.identity.signatures import Verifier
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import append_object, decode_object
 from volary.protocol.errors import IntegrityError, UnavailableError, VolaryError
-from volary.protocol.storage import BUNDLES_PATH, READS_PATH, Bundle
+from volary.protocol.storage import BUNDLES_PATH, READS_PATH, SLICE_PROTOCOL, Bundle
 from volary.store.ledger.membership import Membership
-from volary.store.shards.bundles import verify_pieces
+from volary.store.shards.bundles import check_update_limits, verify_pieces
 
 T = TypeVar("T")
 
@@ -37,7 +37,17 @@ def count_bundle_bytes(bundle: Bundle) -> int:
 
 
 class StorageCalls:
-    def __init__(self, layout: Layout, membership: Membership, context: ssl.SSLContext, verifier: Verifier) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        membership: Membership,
+        context: ssl.SSLContext,
+        verifier: Verifier,
+        urls: Mapping[str, str] | None = None,
+    ) -> None:
+        """`context` is changed, and must have no other use. `urls` replaces those of the roster, by node."""
+        context.set_alpn_protocols([SLICE_PROTOCOL])
+        self._urls = urls or {}
         self._layout = layout
         self._membership = membership
         self._verifier = verifier
@@ -55,10 +65,11 @@ class StorageCalls:
         """Raise UnavailableError for every failure."""
         if (member := self._membership.storage_nodes.get(node_id)) is None:
             raise UnavailableError(f"{node_id} is not a storage node in the roster")
-        request = Request("POST", path, encode_object(message), server_fingerprints=member.fingerprints)
+        url = self._urls.get(node_id) or str(member.url)
+        request = Request("POST", path, append_object(bytearray(), message), server_fingerprints=member.fingerprints)
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
-                body = await self._transport.send_request(str(member.url), request, stall_timeout)
+                body = await self._transport.send_request(url, request, stall_timeout)
             return decode_object(body, response_type)
         except (VolaryError, TimeoutError) as error:
             raise UnavailableError(f"{node_id} {path}: {str(error) or 'timeout'}") from error
@@ -66,6 +77,7 @@ class StorageCalls:
     def verify_bundle(self, bundle: Bundle) -> str:
         """Return the update's ID, or raise IntegrityError."""
         update_id = verify_pieces(self._layout, bundle)
+        check_update_limits(self._layout, bundle)
         self._verifier.verify_update(update_id, bundle.header.trainer, bundle.signature)
         return update_id
 

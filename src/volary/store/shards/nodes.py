@@ -1,28 +1,32 @@
 """The storage nodes as one place in which a replica finds payloads. Without any in the roster, it holds nothing."""
 
+import asyncio
 import contextlib
+import itertools
 import random
 import ssl
 import time
-from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping
 
 from volary.codec.layout import Layout
 from volary.codec.slicing import get_slice_count
-from volary.concurrency import map_concurrently
+from volary.concurrency import cancel_tasks, map_concurrently
 from volary.identity.roster import MAX_MEMBER_COUNT
 from volary.identity.signatures import Verifier
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.placement import COPY_COUNT, assign_slices
-from volary.protocol.storage import COPIES_PATH, MAX_BATCH_SIZE, Bundle, CopyOrder
+from volary.protocol.storage import COPIES_PATH, COPY_TIMEOUT_SECONDS, MAX_BATCH_SIZE, Bundle, CopyOrder
 from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import encode_bundle_envelope, get_bundle_mask, get_full_mask, merge_bundles
 from volary.store.shards.calls import StorageCalls
 from volary.store.shards.holdings import Holdings
 from volary.store.shards.inventories import Inventories
 
-_COPY_STALL_SECONDS = 20.0
-"""The node sends nothing while it fetches a batch."""
+_COPY_STALL_SECONDS = 2 * COPY_TIMEOUT_SECONDS + 5
+"""The node sends nothing while it waits for another order's source, and then for this one's."""
+_COPY_CONCURRENCY = 4
+"""Orders per node, which hide each other's round trips."""
 _READ_PENALTY_SECONDS = 120.0
 _UNCOMMITTED_VERSION_COUNT = 8
 """Room in the holdings for updates that are pending or abandoned, in versions."""
@@ -45,8 +49,10 @@ class StorageNodes:
         self.inventories = Inventories(membership, self.calls, self.holdings)
         self._penalty_end_times: dict[str, float] = {}
         """By node whose read has failed. A node with a hung disk still answers its heartbeat."""
+        self._repairs: dict[tuple[str, str], asyncio.Task[None]] = {}
 
     async def close(self) -> None:
+        await cancel_tasks(self._repairs.values())
         await self.inventories.close()
         await self.calls.close()
 
@@ -59,9 +65,10 @@ class StorageNodes:
         """If not, the replicas copy the pending updates and compute the step alone."""
         return len(self.inventories.select_nodes("ready")) >= COPY_COUNT
 
-    def assign_slices(self, excluded_ids: Collection[str] = ()) -> Mapping[str, int]:
+    def assign_slices(self, excluded_ids: Collection[str] = (), min_copy_count: int = COPY_COUNT) -> Mapping[str, int]:
+        node_ids = frozenset(self._membership.storage_nodes)
         available_ids = self.inventories.select_nodes("ready").difference(excluded_ids)
-        return assign_slices(get_slice_count(self.layout), frozenset(self._membership.storage_nodes), available_ids)
+        return assign_slices(get_slice_count(self.layout), node_ids, available_ids, min_copy_count)
 
     def get_usual_mask(self, node_id: str) -> int:
         """Return the slices of `node_id` while every node is available."""
@@ -78,6 +85,11 @@ class StorageNodes:
     def is_retained(self, update_id: str) -> bool:
         """Return whether a replica needs no copy of this committed update. An unreachable node may come back."""
         return len(self._membership.storage_nodes) >= COPY_COUNT and self.holdings.is_corroborated(update_id)
+
+    def may_hold(self, update_id: str) -> bool:
+        """Return whether the nodes have reported the update, or enough of them have yet to report to hold it alone."""
+        unreported_ids = self._membership.storage_nodes.keys() - self.holdings.masks.keys()
+        return len(unreported_ids) >= COPY_COUNT or self.holdings.is_corroborated(update_id)
 
     def check_removal(self, remaining_ids: Collection[str], update_ids: Collection[str]) -> None:
         """Raise UnavailableError if only nodes outside `remaining_ids` can deliver a slice of one of `update_ids`.
@@ -130,30 +142,55 @@ class StorageNodes:
             missing_mask &= ~get_bundle_mask(self.layout, merge_bundles(bundles)) if bundles else missing_mask
         return encode_bundle_envelope(merge_bundles(bundles))
 
+    def start_repair(self, queue_name: str, node_id: str, masks: Mapping[str, int]) -> None:
+        """Run `copy_slices` in the background, unless that queue of the node is busy. A slow node delays no other."""
+
+        async def copy_slices() -> None:
+            with contextlib.suppress(UnavailableError):
+                await self.copy_slices(node_id, masks)
+
+        if masks and (key := (queue_name, node_id)) not in self._repairs:
+            self._repairs[key] = asyncio.create_task(copy_slices())
+            self._repairs[key].add_done_callback(lambda _: self._repairs.pop(key))
+
     async def copy_slices(self, node_id: str, masks: Mapping[str, int]) -> bool:
         """Have `node_id` fetch the slices in `masks`, by update ID, that it lacks. Return whether each had a source."""
-        source_ids = self._shuffle_reachable()
+        source_ids = [source_id for source_id in self._shuffle_reachable() if source_id != node_id]
 
-        async def send_orders(source_orders: Sequence[CopyOrder]) -> bool:
-            for start in range(0, len(source_orders), MAX_BATCH_SIZE):
-                batch = source_orders[start : start + MAX_BATCH_SIZE]
-                if not await self.calls.call_node(node_id, COPIES_PATH, batch, bool, _COPY_STALL_SECONDS):
-                    source_ids.remove(batch[0].source_id)
-                    self._record_read_failure(batch[0].source_id)
-                    return False
-            return True
+        async def send_order(order: CopyOrder) -> bool:
+            if order.source_id not in source_ids:
+                return False
+            if await self.calls.call_node(node_id, COPIES_PATH, order, bool, _COPY_STALL_SECONDS):
+                return True
+            if order.source_id in source_ids:
+                source_ids.remove(order.source_id)
+                self._record_read_failure(order.source_id)
+            return False
 
         while True:
-            orders, is_complete = defaultdict[str, list[CopyOrder]](list), True
-            for update_id, mask in masks.items():
-                if missing_mask := mask & ~self.holdings.get_mask(node_id, update_id):
-                    source_ids = source_ids[1:] + source_ids[:1]
-                    sources = self.holdings.select_sources(update_id, missing_mask, self._sort_sources(source_ids))
-                    is_complete &= sum(sources.values()) == missing_mask
-                    for source_id, part in sources.items():
-                        orders[source_id].append(CopyOrder(update_id, part, source_id))
-            if all(await map_concurrently(send_orders, orders.values(), concurrency=4)):
+            orders, is_complete = self._create_orders(node_id, masks, source_ids)
+            if all(await map_concurrently(send_order, orders, _COPY_CONCURRENCY)):
                 return is_complete
+
+    def _create_orders(
+        self, node_id: str, masks: Mapping[str, int], source_ids: list[str]
+    ) -> tuple[list[CopyOrder], bool]:
+        """Return orders that rotate among the sources, and whether they cover every slice that `node_id` lacks."""
+        orders, is_complete = list[CopyOrder](), True
+        open_orders: dict[str, CopyOrder] = {}
+        piece_counts: Counter[str] = Counter()
+        rotations = [self._sort_sources(source_ids[i:] + source_ids[:i]) for i in range(max(1, len(source_ids)))]
+        for (update_id, mask), rotation in zip(masks.items(), itertools.cycle(rotations)):
+            if missing_mask := mask & ~self.holdings.get_mask(node_id, update_id):
+                sources = self.holdings.select_sources(update_id, missing_mask, rotation)
+                is_complete &= sum(sources.values()) == missing_mask
+                for source_id, part in sources.items():
+                    if source_id not in open_orders or piece_counts[source_id] >= MAX_BATCH_SIZE:
+                        open_orders[source_id], piece_counts[source_id] = CopyOrder(source_id, {}), 0
+                        orders.append(open_orders[source_id])
+                    open_orders[source_id].masks[update_id] = part
+                    piece_counts[source_id] += part.bit_count()
+        return orders, is_complete
 
     def _record_read_failure(self, node_id: str) -> None:
         self._penalty_end_times[node_id] = time.monotonic() + _READ_PENALTY_SECONDS

@@ -1,7 +1,7 @@
 """Drives the rounds of one step on the storage nodes, and decides which of their outputs count.
 
 Invariant: a slice's output is returned only if AGREEMENT_COUNT different nodes have reported its hash for the inputs
-that this replica gave them. Every slice has three workers, and no wait depends on a single node.
+that this replica gave them. Every slice has two workers, and a third unless that would have to copy many updates.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from volary.concurrency import Notifier, cancel_tasks
 from volary.protocol.encoding import compute_hash
@@ -22,6 +22,8 @@ LAG_SECONDS = 10.0
 """A slice without agreement gets one more worker each time this has passed since its first vote of the round."""
 MAX_LAG_SECONDS = 15.0
 """If every node computes such a slice already, the step fails after this long."""
+MAX_OPTIONAL_COPY_COUNT = 128
+"""A third worker that lacks more updates starts only once its slice has lagged for half of LAG_SECONDS."""
 DELIVERY_SECONDS = 5.0
 """An output that has not arrived by then is also requested from another node."""
 _KEEP_ALIVE_SECONDS = 2.0
@@ -31,8 +33,12 @@ logger = logging.getLogger(__name__)
 
 
 class Rounds:
-    def __init__(self, storage: StorageNodes, provide_slices: Callable[[str, int], Awaitable[None]]) -> None:
+    def __init__(
+        self, storage: StorageNodes, update_ids: Sequence[str], provide_slices: Callable[[str, int], Awaitable[None]]
+    ) -> None:
         """`provide_slices(node_id, mask)` returns once that node holds those slices of every update."""
+        self._update_ids = update_ids
+        self._missing_counts: dict[tuple[str, int], int] = {}
         self._storage = storage
         self._provide_slices = provide_slices
         self._slices = list_slices(storage.holdings.full_mask)
@@ -92,8 +98,12 @@ class Rounds:
         assignment = self._storage.assign_slices(self._failed_ids)
         if len(assignment) < AGREEMENT_COUNT:
             raise UnavailableError(f"{len(assignment)} storage nodes can compute the step, {AGREEMENT_COUNT} must")
+        required_masks = self._storage.assign_slices(self._failed_ids, AGREEMENT_COUNT)
         for node_id, mask in assignment.items():
-            self._start_worker(node_id, mask)
+            required_mask = required_masks.get(node_id, 0)
+            optional_mask = mask & ~required_mask & ~self._masks[node_id]
+            is_worthwhile = optional_mask and self._is_third_worker_worthwhile(node_id, optional_mask)
+            self._start_worker(node_id, mask if is_worthwhile else required_mask)
         for task in (*self._workers, *self._fetches):
             if task.done():
                 task.result()
@@ -101,6 +111,17 @@ class Rounds:
             worker_ids = {node_id for node_id, mask in assignment.items() if mask >> index & 1}
             if worker_ids <= self._votes[index].keys() and not self._find_agreed_hash(index):
                 raise UnavailableError(f"{', '.join(sorted(worker_ids))} disagree about slice {index}")
+
+    def _is_third_worker_worthwhile(self, node_id: str, mask: int) -> bool:
+        """Its copies would delay those that a slice with one holder waits for (journal/storage-throughput.md)."""
+        if (node_id, mask) not in self._missing_counts:
+            held_masks = (self._storage.holdings.get_mask(node_id, name) for name in self._update_ids)
+            self._missing_counts[node_id, mask] = sum(bool(mask & ~held_mask) for held_mask in held_masks)
+        cutoff = time.monotonic() - LAG_SECONDS / 2
+        return self._missing_counts[node_id, mask] <= MAX_OPTIONAL_COPY_COUNT or any(
+            mask >> index & 1 and start_time < cutoff and not self._find_agreed_hash(index)
+            for index, start_time in self._lag_start_times.items()
+        )
 
     def _start_worker(self, node_id: str, mask: int) -> None:
         if added_mask := mask & ~self._masks[node_id]:

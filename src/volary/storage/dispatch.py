@@ -1,0 +1,126 @@
+"""Shares the node's one port between its two processes.
+
+The main process accepts every connection, and looks at its first bytes without consuming them. Replicas and storage
+nodes name SLICE_PROTOCOL in their TLS ClientHello. Every other socket is passed to the gateway process.
+
+Nothing is safe because of this: each process does the TLS handshake and the access control of its connections.
+"""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import AsyncIterator, Callable
+
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import InputError
+from volary.protocol.monitoring import StorageNodeHealth
+from volary.protocol.storage import SLICE_PROTOCOL
+
+MAX_MESSAGE_BYTES = 64 * 1024
+
+_BACKLOG = 4096
+_MAX_ACCEPTS_PER_ITERATION = 64
+_DEFER_SECONDS = 10
+"""The kernel reports a connection once its first bytes have arrived, or after this long."""
+_PEEK_SIZE = 2048
+_CHANNEL_BUFFER_BYTES = 4 * 2**20
+_LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+def create_listener(host: str, port: int) -> socket.socket:
+    try:
+        family, *_, address = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)[
+            0
+        ]
+        listener = socket.create_server(address, family=family, backlog=_BACKLOG)
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"cannot listen on {host}:{port}: {error}") from error
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFER_SECONDS)
+    listener.setblocking(False)
+    return listener
+
+
+def get_local_url(listener: socket.socket) -> str:
+    """The URL in the roster may be that of a NAT, which need not be reachable from the node itself."""
+    host, port, *_ = listener.getsockname()
+    host = _LOOPBACK_HOSTS.get(host, host)
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def create_channel() -> tuple[socket.socket, socket.socket]:
+    """Return the ends of the main process and of the gateway. A message is either a socket or the node's health."""
+    sender, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _CHANNEL_BUFFER_BYTES)
+    sender.setblocking(False)
+    return sender, receiver
+
+
+def send_health(channel: socket.socket, health: StorageNodeHealth) -> None:
+    with contextlib.suppress(OSError):  # The gateway is behind, and the next message replaces this one.
+        channel.send(encode_object(health))
+
+
+@contextlib.asynccontextmanager
+async def dispatch_connections(
+    listener: socket.socket, channel: socket.socket, create_protocol: Callable[[], asyncio.BaseProtocol]
+) -> AsyncIterator[None]:
+    """For the main process. A connection for which the channel has no room is closed."""
+
+    def accept_connection() -> socket.socket | None:
+        connection, _ = listener.accept()
+        with contextlib.suppress(OSError):
+            if SLICE_PROTOCOL.encode() in connection.recv(_PEEK_SIZE, socket.MSG_PEEK | socket.MSG_DONTWAIT):
+                return connection
+        with connection, contextlib.suppress(OSError):
+            socket.send_fds(channel, [b"\0"], [connection.fileno()])
+        return None
+
+    async with _open_connections(listener, accept_connection, create_protocol):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def receive_connections(
+    channel: socket.socket,
+    on_health: Callable[[StorageNodeHealth], None],
+    create_protocol: Callable[[], asyncio.BaseProtocol],
+) -> AsyncIterator[None]:
+    """For the gateway."""
+
+    def receive_message() -> socket.socket | None:
+        data, descriptors, *_ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 1)
+        if len(data) > 1:
+            on_health(decode_object(data, StorageNodeHealth))
+        return socket.socket(fileno=descriptors[0]) if descriptors else None
+
+    channel.setblocking(False)
+    async with _open_connections(channel, receive_message, create_protocol):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def _open_connections(
+    source: socket.socket,
+    take_connection: Callable[[], socket.socket | None],
+    create_protocol: Callable[[], asyncio.BaseProtocol],
+) -> AsyncIterator[None]:
+    """`take_connection` is called while `source` is readable, until it raises BlockingIOError."""
+    loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+
+    async def open_transport(connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await loop.connect_accepted_socket(create_protocol, connection)
+
+    def take_batch() -> None:
+        with contextlib.suppress(OSError):
+            for _ in range(_MAX_ACCEPTS_PER_ITERATION):
+                if connection := take_connection():
+                    tasks.add(task := asyncio.create_task(open_transport(connection)))
+                    task.add_done_callback(tasks.discard)
+
+    loop.add_reader(source.fileno(), take_batch)
+    try:
+        yield
+    finally:
+        loop.remove_reader(source.fileno())
+        await asyncio.gather(asyncio.sleep(0), *tasks)

@@ -1,0 +1,139 @@
+"""The process of a storage node that serves members: uploads, their scatter, downloads and monitoring.
+
+It holds no slice, and writes this node's own ones through the main process like those of any other node. One event
+loop for both was the limit of a node's throughput (journal/storage-throughput.md).
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import pickle
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from typing import NamedTuple, NoReturn
+
+from msgspec.structs import replace
+
+from volary.concurrency import run_periodically, run_until_error
+from volary.event_loop import create_event_loop, tune_collector
+from volary.identity.tls import create_client_context
+from volary.logs import configure_logging
+from volary.protocol.errors import UnavailableError
+from volary.protocol.monitoring import StorageNodeHealth
+from volary.storage.admission import UploadPacer
+from volary.storage.api import MemberApi
+from volary.storage.config import StorageConfig
+from volary.storage.dispatch import receive_connections
+from volary.storage.downloads import BlobCache
+from volary.storage.follower import FOLLOW_INTERVAL, StoreFollower, open_follower
+from volary.storage.metrics import StorageMetrics
+from volary.storage.scatter import Scatter
+from volary.storage.submission import StorageSubmissions
+from volary.store.api.downloads import DownloadPacer
+from volary.store.server.heap import TRIM_INTERVAL, trim_heap
+from volary.store.shards.calls import StorageCalls
+from volary.store.submit.uploads import Uploads
+
+_ROSTER_NAME = "gateway-roster"
+_DOWNLOAD_SHARE = 1 / 3
+_INITIAL_UPLOAD_SHARE = 1 / 4
+"""Of the link. Each uploaded byte causes almost three more between the nodes."""
+_MAINTENANCE_INTERVAL = 0.5
+
+
+class GatewaySettings(NamedTuple):
+    config: StorageConfig
+    local_url: str
+    """Of the main process."""
+    health: StorageNodeHealth
+    """Of the main process, until it reports again."""
+
+
+class Gateway:
+    def __init__(self, follower: StoreFollower, settings: GatewaySettings) -> None:
+        config, client, layout = follower.config, follower.client, follower.layout
+        self.follower = follower
+        self._main_health = settings.health
+        context, urls = create_client_context(config.credentials), {follower.member_id: settings.local_url}
+        self.calls = StorageCalls(layout, follower.membership, context, client.verifier, urls)
+        self.scatter = Scatter(layout, follower.membership, self.calls)
+        pacer = UploadPacer(config.link_bytes_per_second * _INITIAL_UPLOAD_SHARE)
+        self.submissions = StorageSubmissions(layout, client, self.scatter, pacer)
+        self.cache = BlobCache(client)
+        self.metrics = StorageMetrics(self.get_health)
+        self.api = MemberApi(
+            layout=layout,
+            submissions=self.submissions,
+            scatter=self.scatter,
+            uploads=Uploads(),
+            cache=self.cache,
+            downloads=DownloadPacer(config.link_bytes_per_second * _DOWNLOAD_SHARE),
+            metrics=self.metrics,
+            get_health=self.get_health,
+        )
+
+    async def close(self) -> None:
+        for part in (self.submissions, self.cache, self.calls):
+            await part.close()
+
+    def record_health(self, health: StorageNodeHealth) -> None:
+        self._main_health = health
+
+    def get_health(self) -> StorageNodeHealth:
+        return self._main_health if self.follower.is_ready else replace(self._main_health, state="no_quorum")
+
+    async def discard_expired_uploads(self) -> None:
+        self.api.uploads.discard_expired()
+
+
+async def run_gateway(
+    settings: GatewaySettings, channel: socket.socket, on_start: Callable[[Gateway], None]
+) -> NoReturn:
+    """Serve the connections that arrive on `channel`, in this process."""
+    async with open_follower(settings.config, _ROSTER_NAME) as follower, contextlib.AsyncExitStack() as stack:
+        gateway = Gateway(follower, settings)
+        stack.push_async_callback(gateway.close)
+        accept = functools.partial(receive_connections, channel, gateway.record_health)
+        await stack.enter_async_context(
+            follower.serve_routes(gateway.api.list_routes(), gateway.metrics.refusals, accept)
+        )
+        on_start(gateway)
+        await run_until_error(
+            run_periodically(follower.follow_store, FOLLOW_INTERVAL),
+            run_periodically(gateway.scatter.probe_nodes, _MAINTENANCE_INTERVAL),
+            run_periodically(gateway.discard_expired_uploads, _MAINTENANCE_INTERVAL),
+            run_periodically(trim_heap, TRIM_INTERVAL),
+        )
+
+
+async def run_gateway_process(settings: GatewaySettings, channel: socket.socket) -> NoReturn:
+    """Like `run_gateway`, in a child process. Raise UnavailableError if that exits, so that the node is restarted."""
+    command = sys.executable, "-P", "-m", __name__, str(channel.fileno())
+    process = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.PIPE, pass_fds=[channel.fileno()])
+    assert process.stdin is not None
+    try:
+        process.stdin.write(pickle.dumps(settings))
+        raise UnavailableError(f"the node's gateway process exited with code {await process.wait()}")
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        process.stdin.close()
+        await process.wait()
+
+
+async def _serve_parent() -> NoReturn:
+    """The standard input has the settings, and ends with the parent. The process has nothing to save."""
+    settings = pickle.load(sys.stdin.buffer)
+    asyncio.get_running_loop().add_reader(sys.stdin.fileno(), os._exit, 0)
+    await run_gateway(settings, socket.socket(fileno=int(sys.argv[1])), tune_collector)
+
+
+if __name__ == "__main__":
+    for signal_number in (signal.SIGINT, signal.SIGTERM):  # The parent gets them too, and then ends this process.
+        signal.signal(signal_number, signal.SIG_IGN)
+    configure_logging()
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        runner.run(_serve_parent())
