@@ -40,10 +40,9 @@ _STATISTIC_COUNT = 6
 def create_guarded_mlp(settings):
     """Return the test bed's `mlp`, with the guard that `TorchTrainer` installs."""
     from volary.testbed.models.networks import create_mlp
-    from volary.trainer.torch_embeddings import EmbeddingGuard
 
     model = create_mlp(settings)
-    EmbeddingGuard(model.module).install_hooks()
+    model.parameters.guard.install_hooks()
     return model
 
 

@@ -15,7 +15,6 @@ from typing import TypeAlias
 
 import google_crc32c
 import numpy as np
-from numpy.typing import NDArray
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
@@ -24,12 +23,12 @@ from volary.codec.sparse import (
     DEFAULT_DENSITY,
     apply_delta,
     count_entries,
-    decode_sparse,
     encode_with_feedback,
     get_max_entry_count,
     transfer_entries,
 )
 from volary.protocol.errors import InputError
+from volary.trainer.decoded_deltas import SparseChange, split_delta
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.state_tensors import StateTensors, limit_state_entries
 
@@ -55,9 +54,6 @@ class UpdateDraft:
 
 Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
 """Returns the payload and its base version."""
-
-_SparseChange: TypeAlias = tuple[NDArray[np.uint32], FloatArray]
-"""Flat indices within one tensor, and the values to add."""
 
 
 def encode_draft(draft: UpdateDraft) -> tuple[bytes, int]:
@@ -184,7 +180,7 @@ class WorkAccumulator:
             self.discard_work()
             return True
         self._parameters.check_layout(self._layout)
-        changes: dict[str, list[_SparseChange]] = {}
+        changes: dict[str, list[SparseChange]] = {}
         if self._base is not None:
             base = self._base
         elif not self.has_work():
@@ -262,7 +258,7 @@ class WorkAccumulator:
         self.is_loaded = was_loaded or model is not None
 
     def _rebase_tensor(
-        self, name: str, base: FloatArray, model_tensor: FloatArray, offsets: Sequence[_SparseChange]
+        self, name: str, base: FloatArray, model_tensor: FloatArray, offsets: Sequence[SparseChange]
     ) -> None:
         current = self._parameters.read_tensor(name)
         work = current - base
@@ -281,21 +277,15 @@ class WorkAccumulator:
         factors[lookahead.delta] += lookahead.factor
         return [ScaledDelta(delta, factor) for delta, factor in factors.items() if factor]
 
-    def _split_changes(self, deltas: Sequence[ScaledDelta]) -> dict[str, list[_SparseChange]]:
+    def _split_changes(self, deltas: Sequence[ScaledDelta]) -> dict[str, list[SparseChange]]:
         """Decode `deltas` by trained tensor."""
-        layout = self._layout
-        changes: dict[str, list[_SparseChange]] = {name: [] for name in self._tensors}
+        changes: dict[str, list[SparseChange]] = {name: [] for name in self._tensors}
         for delta, factor in deltas:
-            indices, values = decode_sparse(layout, delta)
-            values *= np.float32(factor)
-            bounds = np.searchsorted(indices, np.array(layout.offsets, indices.dtype))
-            for index in np.flatnonzero((np.diff(bounds) > 0) & ~layout.is_state):
-                part = slice(bounds[index], bounds[index + 1])
-                indices[part] -= layout.offsets[index]
-                changes[layout.names[index]].append((indices[part], values[part]))
+            for name, (indices, values) in split_delta(self._layout, delta).items():
+                changes[name].append((indices, values * np.float32(factor)))
         return changes
 
-    def _add_changes(self, name: str, changes: Sequence[_SparseChange]) -> None:
+    def _add_changes(self, name: str, changes: Sequence[SparseChange]) -> None:
         if not changes:
             return
         current = self._parameters.read_tensor(name)
@@ -319,7 +309,7 @@ class WorkAccumulator:
         return int(google_crc32c.value(self._parameters.read_tensor(name).ravel().view(np.uint8)))
 
 
-def _add_entries(tensor: FloatArray, changes: Sequence[_SparseChange]) -> None:
+def _add_entries(tensor: FloatArray, changes: Sequence[SparseChange]) -> None:
     for indices, values in changes:
         tensor.put(indices, tensor.take(indices) + values)
 

@@ -13,6 +13,7 @@ from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.messages import Outcome
 from volary.protocol.monitoring import DiscardReason
 from volary.trainer.accumulator import RESIDUAL_DECAY, Encoder, UpdateDraft, WorkAccumulator, encode_draft
+from volary.trainer.decoded_deltas import release_deltas
 from volary.trainer.jump_check import JumpCheck
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.signals import defer_signals
@@ -224,6 +225,7 @@ class BaseTrainer:
     def _stop_work(self) -> None:
         self._open_connection = self._jump_check = None
         del self._accumulator
+        release_deltas()
 
     def _load_version(self, min_version: int, is_exact: bool = False, has_lookahead: bool = False) -> int:
         """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
@@ -338,6 +340,7 @@ class BaseTrainer:
         values_to_load = model.values if version >= rebased_version else None
         with self._write_parameters():
             with self._accumulator.collect_work(values_to_load, RESIDUAL_DECAY) as values:
+                self._parameters.filter_update(model.layout, values)
                 draft = UpdateDraft(model.layout, values, model.values, *limits, status.density)
                 payload, base_version = (self._encoder or encode_draft)(draft)
                 try:

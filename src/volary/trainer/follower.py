@@ -25,6 +25,7 @@ from volary.protocol.messages import HeadResponse
 from volary.protocol.roster import Parameters
 from volary.retry import add_jitter
 from volary.trainer import delta_cache, model_history
+from volary.trainer.decoded_deltas import prepare_delta
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import AppliedEvent, ReadEvent
 from volary.trainer.shared import SharedState
@@ -296,6 +297,8 @@ class ModelFollower:
         data = await self._download_blob(kind, name, size)
         if kind is BlobKind.DELTA and time.monotonic() - start_time >= delta_cache.MIN_DOWNLOAD_SECONDS:
             await asyncio.to_thread(self._deltas.save_delta, name, data)
+        if self._model.recent_deltas is not None and name == self._shared.head.manifest.delta_hash:
+            await asyncio.to_thread(prepare_delta, self._model.layout, data)
         return data
 
     async def _download_blob(self, kind: BlobKind, name: str, size: int) -> bytes:

@@ -66,6 +66,9 @@ class ParameterAdapter(ABC):
         """Return a concatenated copy of a slice of each named tensor's values, in row-major order."""
         return ReadyValues(np.concatenate([self.read_tensor(name).flat[part] for name, part in entries.items()]))
 
+    def filter_update(self, layout: Layout, values: FloatArray) -> None:  # noqa: B027
+        """Zero the entries of the flat `values` that must not leave the trainer. The parameters still hold the work."""
+
     @property
     def has_preserved_values(self) -> bool:
         return self._preserved_values is not None

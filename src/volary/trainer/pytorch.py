@@ -31,18 +31,21 @@ from volary.trainer.parameters import ParameterAdapter, PendingValues
 from volary.trainer.torch_broadcasts import ADVICE, BroadcastCheck, install_broadcast_check
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
 from volary.trainer.torch_eager import call_uncompiled
-from volary.trainer.torch_embeddings import EmbeddingGuard
 from volary.trainer.torch_hooks import install_hooks
 from volary.trainer.torch_modules import (
     PRIVATE_ATTRIBUTE,
+    PUBLIC_ATTRIBUTE,
     describe_memory,
     find_distributed_wrapper,
     find_tensors,
     remove_distributed_wrapper,
     remove_wrapper_names,
+    remove_wrappers,
     separate_elements,
     suspend_buffer_broadcast,
+    use_evaluation_mode,
 )
+from volary.trainer.torch_support import CategoryGuard
 from volary.trainer.torch_transfers import TensorReader
 from volary.trainer.trainer import Trainer
 from volary.trainer.work_state import Discard, StoreStatus
@@ -62,6 +65,7 @@ class ModuleParameters(ParameterAdapter):
     def __init__(self, module: torch.nn.Module) -> None:
         self._module = module
         self.reader = TensorReader()
+        self.guard = CategoryGuard(module)
         self._layout: Layout | None = None
         self._constant_bytes: dict[str, bytes] = {}
         self.separated_hashes: dict[str, tuple[torch.dtype, str]] = {}
@@ -128,6 +132,9 @@ class ModuleParameters(ParameterAdapter):
         if self._preserved_values is None and (tensor_hash := self._hash_separated_tensor(name)):
             self.separated_hashes[name] = tensor.dtype, tensor_hash
         self.recompute_dependents(name)
+
+    def filter_update(self, layout: Layout, values: FloatArray) -> None:
+        self.guard.withhold_rows(self._tensors, layout.split(values))
 
     def recompute_dependents(self, name: str) -> None:
         for callback in self._found.write_callbacks.get(id(self._tensors[name]), ()):
@@ -204,7 +211,8 @@ class TorchTrainer(Trainer):
     ) -> None:
         self._module, self._module_parameters = module, ModuleParameters(module)
         self._broadcast_check: BroadcastCheck | None = None
-        self._embedding_guard = EmbeddingGuard(module)
+        self._guard = self._module_parameters.guard
+        self._score: ScoreFunction | None = None
         super().__init__(config, self._module_parameters, observer, is_jump_check_enabled=is_jump_check_enabled)
 
     def __enter__(self) -> Self:
@@ -214,8 +222,8 @@ class TorchTrainer(Trainer):
         super().__enter__()
         try:
             self._module_parameters.load_application(self.genesis.application)
-            self._resources.callback(self._embedding_guard.close)
-            self._embedding_guard.install_hooks()
+            self._resources.callback(self._guard.close)
+            self._guard.install_hooks()
             if self._jump_check is not None:
                 self._resources.enter_context(install_hooks(self._module, self._jump_check))
             if has_other_ranks:
@@ -225,17 +233,12 @@ class TorchTrainer(Trainer):
             raise
         return self
 
-    def submit(self) -> str | None:
-        if (update_id := super().submit()) is not None and self.privacy_policy is None:
-            self._embedding_guard.warn_if_unguarded()
-        return update_id
-
     def claim_budget(self, seconds: float | None = None) -> Claim | None:
-        self._embedding_guard.close()  # With it, one record would change the gradients of others.
+        self._guard.close()  # The rows that it selects depend on the records.
         return super().claim_budget(seconds)
 
     def _has_unsynchronized_ranks(self) -> bool:
-        return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
+        return is_distributed()
 
     def _record_version(self, version: int) -> None:
         super()._record_version(version)
@@ -267,34 +270,32 @@ class TorchTrainer(Trainer):
 
         def score_arrays(*arrays: NDArray[Any]) -> NDArray[Any]:
             tensors = [torch.from_numpy(array).to(*target) for array, target in zip(arrays, formats, strict=True)]
-            modes = [(submodule, submodule.training) for submodule in module.modules()]
-            try:
-                module.eval()
-                with torch.no_grad(), suspend_buffer_broadcast(module if score is None else self._module):
-                    return convert_to_array(call_uncompiled(module if score is None else score, *tensors))
-            finally:
-                for submodule, is_training in modes:
-                    if submodule.training != is_training:
-                        submodule.train(is_training)  # An override may undo what `eval` did, as in a LoRA layer.
-                        submodule.training = is_training
+            root = module if score is None else self._module
+            with use_evaluation_mode(module), torch.no_grad(), suspend_buffer_broadcast(root):
+                return convert_to_array(call_uncompiled(module if score is None else score, *tensors))
 
         arrays = tuple(map(convert_to_array, parts))
         super().set_holdout(arrays, convert_to_array(labels), score_arrays, legitimate_weight, split=split)
+        # A score function may call DistributedDataParallel, which would then expect a backward pass of all ranks.
+        self._score = None if is_distributed() else score
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
         """As in `Trainer`, with tensors. They leave their device only once the holdout has revealed a trigger.
 
-        The labels also keep single frauds out of the embeddings, so call it just before the batch's forward pass.
+        The batch also counts for the support of lookup tables, so call it just before its forward pass.
         """
-        parts = list_tensors(features)
+        parts = tensors = list_tensors(features)
         self.defence.check_shapes([part.shape for part in parts], torch.as_tensor(labels).numel())
-        if self._open_connection is not None and self.privacy_policy is None:
-            self._embedding_guard.observe_batch(parts, labels)
-        if not self.defence.has_triggers:
-            return features
-        arrays = self.defence.augment_arrays(list(map(convert_to_array, parts)), convert_to_array(labels))
-        tensors = tuple(torch.from_numpy(array).to(part) for array, part in zip(arrays, parts, strict=True))
+        if self.defence.has_triggers:
+            arrays = self.defence.augment_arrays(list(map(convert_to_array, parts)), convert_to_array(labels))
+            tensors = tuple(torch.from_numpy(array).to(part) for array, part in zip(arrays, parts, strict=True))
+        if self._guard.has_tables:
+            self._guard.observer.announce_batch(self._score or remove_wrappers(self._module), parts, tensors, labels)
         return tensors if isinstance(features, tuple) else tensors[0]
+
+
+def is_distributed() -> bool:
+    return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
 
 
 def list_tensors(features: Any) -> tuple[torch.Tensor, ...]:
@@ -313,9 +314,18 @@ def convert_to_array(values: Any) -> NDArray[Any]:
 
 def mark_private(module: ModuleT) -> ModuleT:
     """Keep the tensors of `module` at this bank: a trainer neither reads nor writes them. Return `module`."""
+    return _mark_module(module, PRIVATE_ATTRIBUTE)
+
+
+def mark_public(module: ModuleT) -> ModuleT:
+    """Let updates have every row of the lookup tables in `module`, whatever they reveal. Return `module`."""
+    return _mark_module(module, PUBLIC_ATTRIBUTE)
+
+
+def _mark_module(module: ModuleT, attribute: str) -> ModuleT:
     if not isinstance(module, torch.nn.Module):
         raise InputError(f"module is a {type(module).__name__}, expected a torch.nn.Module such as a ParameterList")
-    setattr(module, PRIVATE_ATTRIBUTE, True)
+    setattr(module, attribute, True)
     return module
 
 

@@ -20,8 +20,7 @@ from volary.protocol.evaluation import HoldoutSplit
 from volary.protocol.messages import Outcome
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
-from volary.trainer.pytorch import TorchTrainer, list_tensors
-from volary.trainer.torch_embeddings import EmbeddingGuard
+from volary.trainer.pytorch import TorchTrainer, is_distributed
 from volary.trainer.torch_modules import remove_distributed_wrapper, separate_elements
 
 T = TypeVar("T")
@@ -72,8 +71,6 @@ class DistributedTrainer:
             _RankZeroTrainer, config, module, observer, is_jump_check_enabled=is_jump_check_enabled
         )
         self._trainer: _RankZeroTrainer | None = None
-        self._embedding_guard = EmbeddingGuard(module)
-        """For the other ranks."""
         self._group: Any = None
         """Carries the replies through main memory, so that a call does not wait for a GPU."""
         self._reply = _Reply()
@@ -84,15 +81,12 @@ class DistributedTrainer:
             self._trainer = stack.enter_context(self._create_trainer())
 
         with contextlib.ExitStack() as stack:
-            if dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1:
+            if is_distributed():
                 self._group = dist.new_group(timeout=_CALL_TIMEOUT, backend="gloo")
             self._is_rank_zero = self._group is None or dist.get_rank() == 0
             self._reply, self._is_open = _Reply(), True
             stack.callback(self._reset_session)
-            stack.callback(self._embedding_guard.close)
             self._call_rank_zero(open_trainer)
-            if not self._is_rank_zero:
-                self._embedding_guard.install_hooks()
             self._resources = stack.pop_all()
         return self
 
@@ -147,11 +141,7 @@ class DistributedTrainer:
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
         """It makes no collective call, and changes only rank 0's batches."""
-        if self._trainer is not None:
-            return self._trainer.augment_batch(features, labels)
-        if self._is_open:
-            self._embedding_guard.observe_batch(list_tensors(features), labels)
-        return features
+        return features if self._trainer is None else self._trainer.augment_batch(features, labels)
 
     def _get_trainer(self) -> _RankZeroTrainer:
         assert self._trainer is not None

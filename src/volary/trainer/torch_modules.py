@@ -18,6 +18,7 @@ from volary.protocol.errors import InputError
 LOG_VARIANCE_NAME = "running_log_var"
 POWER_ITERATION_COUNT = 50
 PRIVATE_ATTRIBUTE = "_volary_is_private"
+PUBLIC_ATTRIBUTE = "_volary_is_public"
 
 _STATISTIC_NAMES = {"running_mean": "running_mean", "running_var": LOG_VARIANCE_NAME}
 _WRAPPED_NAMES = ("_orig_mod", "_checkpoint_wrapped_module")
@@ -93,6 +94,25 @@ def find_distributed_wrapper(module: torch.nn.Module) -> torch.nn.parallel.Distr
 def remove_distributed_wrapper(module: torch.nn.Module) -> torch.nn.Module:
     """Return a module that one rank can call alone. DistributedDataParallel's forward pass waits for all ranks."""
     return module if (wrapper := find_distributed_wrapper(module)) is None else wrapper.module
+
+
+def remove_wrappers(module: torch.nn.Module) -> torch.nn.Module:
+    """Return the module inside those of `torch.compile` and of data parallelism."""
+    inner = module.module if isinstance(module, _PARALLEL_WRAPPERS) else getattr(module, "_orig_mod", None)
+    return module if inner is None else remove_wrappers(inner)
+
+
+@contextlib.contextmanager
+def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
+    modes = [(submodule, submodule.training) for submodule in module.modules()]
+    try:
+        module.eval()
+        yield
+    finally:
+        for submodule, is_training in modes:
+            if submodule.training != is_training:
+                submodule.train(is_training)  # An override may undo what `eval` did, as in a LoRA layer.
+                submodule.training = is_training
 
 
 @contextlib.contextmanager

@@ -1,0 +1,171 @@
+"""Observes the training batches of a PyTorch loop, without changing any module.
+
+One hook of the process sees each call of a module that holds a watched tensor and returns scores. The labels come from
+the backward pass, since a loss falls as the score of a fraud rises, or from `announce_batch`.
+"""
+
+import functools
+import warnings
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch.nn.modules.module import register_module_forward_hook
+from torch.utils._pytree import TreeSpec, tree_flatten, tree_leaves
+from torch.utils.hooks import RemovableHandle
+
+from volary.trainer.torch_modules import remove_wrappers
+
+_COMPILER_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
+_NESTED_CALL_COUNT = 8
+_KEYWORD_HOOKS = getattr(torch.nn.modules.module, "_global_forward_hooks_with_kwargs", None)
+"""Before PyTorch 2.6, a global hook receives no keywords. A handle leaves its entry here, which counts as a hook."""
+
+
+@dataclass(eq=False)
+class ObservedBatch:
+    """`function` returns one score for each record. `leaves` and `structure` are its arguments and keywords."""
+
+    function: Callable[..., Any]
+    leaves: list[Any]
+    structure: TreeSpec
+    hashes: torch.Tensor
+    """Equal for all draws of one record."""
+    signs: torch.Tensor | None = None
+    """Negative for a fraud, and positive for a legitimate record."""
+    is_superseded: bool = False
+    """A module around `function` has returned scores too."""
+
+
+class BatchObserver:
+    def __init__(self, add_batch: Callable[[ObservedBatch], None]) -> None:
+        """`add_batch` may run on a thread of the backward pass."""
+        self._add_batch = add_batch
+        self._recent_batches: deque[ObservedBatch] = deque(maxlen=_NESTED_CALL_COUNT)
+        self._announced_batch: ObservedBatch | None = None
+        self.is_paused = False
+
+    def watch_tensors(self, tensors: Iterable[torch.Tensor]) -> None:
+        _observers.update(dict.fromkeys(map(id, tensors), self))
+        _update_hook()
+
+    def announce_batch(
+        self,
+        function: Callable[..., Any],
+        features: Sequence[torch.Tensor],
+        inputs: Sequence[torch.Tensor],
+        labels: Any,
+    ) -> None:
+        """`inputs` are `features` with triggers. `function(*inputs)` stands in if no module's call is observed."""
+        self.flush_announcement()
+        if _needs_other_ranks(function):
+            return
+        self._announced_batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
+        self._announced_batch.signs = torch.where(torch.as_tensor(labels).flatten() == 1, -1, 1)
+
+    def flush_announcement(self) -> None:
+        if (batch := self._announced_batch) is not None:
+            self._announced_batch = None
+            self._add_batch(batch)
+
+    def observe_call(self, module: torch.nn.Module, arguments: Any, keywords: Any, scores: torch.Tensor) -> None:
+        tensors = [leaf for leaf in tree_leaves((arguments, keywords)) if has_records(leaf)]
+        if not tensors or any(tensor.layout != torch.strided or len(tensor) != len(scores) for tensor in tensors):
+            return
+        if _needs_other_ranks(module := remove_wrappers(module)):
+            return
+        for other in self._recent_batches:
+            other.is_superseded |= any(part is other.function for part in module.modules())
+        self._recent_batches.append(batch := _create_batch(module, arguments, keywords, hash_records(tensors)))
+        scores.register_hook(functools.partial(self._record_labels, batch))  # type: ignore[no-untyped-call]
+
+    def close(self) -> None:
+        for key in [key for key, observer in _observers.copy().items() if observer is self]:
+            del _observers[key]
+        _update_hook()
+        self._recent_batches.clear()
+        self._announced_batch = None
+
+    def _record_labels(self, batch: ObservedBatch, gradients: torch.Tensor | None) -> None:
+        self._recent_batches.clear()
+        if gradients is None or batch.is_superseded:
+            return
+        if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
+            batch.hashes, batch.signs, self._announced_batch = announced.hashes, announced.signs, None
+        else:
+            batch.signs = compute_log_odds(gradients.detach())
+        self._add_batch(batch)
+
+
+_observers: dict[int, BatchObserver] = {}
+"""By the `id` of a watched tensor."""
+_handles: list[RemovableHandle] = []
+
+
+def _update_hook() -> None:
+    if _observers and not _handles:
+        warnings.filterwarnings("ignore", _COMPILER_WARNING)  # The additional call is what shows a compiled module.
+        options = {} if _KEYWORD_HOOKS is None else {"with_kwargs": True}
+        _handles.append(register_module_forward_hook(_dispatch_call, **options))
+    elif _handles and not _observers:
+        handle = _handles.pop()
+        handle.remove()
+        (_KEYWORD_HOOKS or {}).pop(handle.id, None)
+
+
+def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output: Any) -> None:
+    if not is_eager() or isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag):
+        return
+    if (scores := find_scores(keywords_and_output[-1])) is None:
+        return
+    observer = next(filter(None, map(_observers.get, map(id, module.parameters()))), None)
+    if observer is not None and not observer.is_paused:
+        observer.observe_call(module, arguments, {} if _KEYWORD_HOOKS is None else keywords_and_output[0], scores)
+
+
+def is_eager() -> bool:
+    """Return whether operations run once and on plain tensors, so that their results may be kept."""
+    if torch.compiler.is_compiling():
+        return False
+    is_captured = torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()  # type: ignore[no-untyped-call]
+    return not (is_captured or torch.jit.is_tracing() or torch._C._are_functorch_transforms_active())  # type: ignore[attr-defined, no-untyped-call]
+
+
+def find_scores(output: Any) -> torch.Tensor | None:
+    """Return the first differentiable tensor with one logit or probability for each record, or two class logits."""
+    for value in (output,) if isinstance(output, torch.Tensor) else tree_leaves(output):
+        if has_records(value) and value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,)):
+            return value
+    return None
+
+
+def compute_log_odds(scores: torch.Tensor) -> torch.Tensor:
+    columns = scores.unsqueeze(-1).flatten(1)
+    return columns[:, 0] if columns.shape[1] == 1 else columns[:, 1] - columns[:, 0]
+
+
+def has_records(leaf: Any) -> bool:
+    return isinstance(leaf, torch.Tensor) and leaf.ndim > 0
+
+
+def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
+    """Integer sums are exact, so a record's hash depends neither on its position in a batch nor on zero padding."""
+    words = (
+        part.detach().float().contiguous().view(torch.int32) if part.is_floating_point() else part for part in parts
+    )
+    sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
+    return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)
+
+
+def _needs_other_ranks(function: Callable[..., Any]) -> bool:
+    parts = function.modules() if isinstance(function, torch.nn.Module) else ()
+    return any(isinstance(part, torch.nn.parallel.DistributedDataParallel) for part in parts)
+
+
+def _create_batch(function: Callable[..., Any], arguments: Any, keywords: Any, hashes: torch.Tensor) -> ObservedBatch:
+    """It copies the tensors, since a loop may write the next batch into the same memory."""
+    leaves, structure = tree_flatten((arguments, keywords))
+    copies = [leaf.detach().clone() if isinstance(leaf, torch.Tensor) else leaf for leaf in leaves]
+    return ObservedBatch(function, copies, structure, hashes)

@@ -1,0 +1,290 @@
+"""Keeps single frauds out of the updates of a PyTorch module's lookup tables (journal/category-support.md).
+
+Invariant: an update has a row of a table only after the scores of MIN_FRAUD_COUNT distinct frauds, or of about
+FREQUENT_SHARE of the legitimate records, were found to depend on it. Autograd finds that, so it does not matter how the
+module reads the table. Whatever cannot be observed or differentiated supports no row.
+"""
+
+import contextlib
+import functools
+import logging
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.utils._pytree import tree_unflatten
+from torch.utils.hooks import RemovableHandle, unserializable_hook
+
+from volary.codec.layout import FloatArray
+from volary.privacy.support import FREQUENT_SHARE
+from volary.trainer.torch_batches import (
+    BatchObserver,
+    ObservedBatch,
+    compute_log_odds,
+    find_scores,
+    has_records,
+    hash_records,
+    is_eager,
+)
+from volary.trainer.torch_eager import call_uncompiled
+from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors, use_evaluation_mode
+
+logger = logging.getLogger(__name__)
+
+MIN_FRAUD_COUNT = 5
+MAX_READ_SHARE = 0.5
+"""A parameter outside PyTorch's own layers is a table if a gradient reaches less than this share of its entries."""
+
+_INSPECTED_GRADIENT_COUNT = 8
+_BUCKET_COUNT = 31
+"""A fraud's hash selects its bucket. A row counts each bucket once, so repeated draws of a fraud count once."""
+_GROUP_SIZE = round(1 / FREQUENT_SHARE)
+"""Of legitimate records. A row is frequent if half of these groups read it, and at least _MIN_GROUP_COUNT."""
+_MIN_GROUP_COUNT, _MAX_GROUP_COUNT = 5, 32
+_MAX_BUCKET_SIZE = 256
+_MAX_KNOWN_FRAUD_COUNT = 2**18
+_QUEUED_BATCH_COUNT = 16
+"""Reading labels waits for a GPU, so it is done for this many batches at once."""
+_MIN_PASS_COUNT, _BATCHES_PER_PASS = 8, 4
+"""Of the backward passes for frauds in one update, which take the fullest buckets."""
+_GRADIENT_ENTRY_BUDGET = 2**26
+"""Per update, in main memory: each backward pass writes a gradient of the tables' size."""
+
+
+class _Record(NamedTuple):
+    signature: tuple[Any, ...]
+    """Records with equal signatures can form a batch."""
+    leaves: list[Any]
+
+
+class _Table:
+    """A row is one of an embedding layer, or a single entry of another parameter."""
+
+    def __init__(self, tensor: torch.Tensor, row_count: int) -> None:
+        self.tensor, self._row_count = tensor, row_count
+        self._bucket_bits = np.zeros(row_count, np.uint32)
+        self.group_counts = np.zeros(row_count, np.uint8)
+
+    def find_rows(self, gradient: torch.Tensor | None) -> NDArray[np.int64]:
+        """Random factors sum each row faster than `any`. A sum that cancels only hides a read."""
+        if gradient is None:
+            return np.zeros(0, np.int64)
+        rows = gradient.to_dense().reshape(self._row_count, -1)
+        factors = torch.from_numpy(np.random.default_rng(0).uniform(1, 2, rows.shape[1])).to(rows)
+        return (rows @ factors).nonzero()[:, 0].cpu().numpy()
+
+    def add_bucket(self, rows: NDArray[np.int64], bucket: int) -> None:
+        self._bucket_bits[rows] |= np.uint32(1 << bucket)
+
+    def withhold_rows(self, values: FloatArray, min_group_count: int) -> None:
+        is_supported = (np.bitwise_count(self._bucket_bits) >= MIN_FRAUD_COUNT) | (self.group_counts >= min_group_count)
+        rows, indices = values.reshape(self._row_count, -1), np.flatnonzero(is_supported)
+        supported_rows = rows[indices]
+        rows.fill(0)
+        rows[indices] = supported_rows
+
+
+class CategoryGuard:
+    """It acts from `install_hooks` until `close`."""
+
+    def __init__(self, module: torch.nn.Module) -> None:
+        self._module = module
+        self.observer = BatchObserver(self._queue_batch)
+        self._tables: dict[int, _Table] = {}
+        """By `id` of the tensor."""
+        self._handles: dict[torch.Tensor, RemovableHandle] = {}
+        self._batches: list[ObservedBatch] = []
+        self._frauds: defaultdict[int, list[_Record]] = defaultdict(list)
+        """By bucket: those that no backward pass has had yet."""
+        self._fraud_hashes: set[int] = set()
+        self._legitimate: list[_Record] = []
+        self._group_count = 0
+        self._batch_count = self._counted_batch_count = self._blind_update_count = 0
+        self._trained_tables: dict[str, int] = {}
+        self._is_open = self._has_warned = False
+
+    @property
+    def has_tables(self) -> bool:
+        return bool(self._tables)
+
+    def install_hooks(self) -> None:
+        self._is_open = True
+        shared_ids = set(map(id, find_tensors(self._module).trained.values()))
+        for module in self._module.modules():
+            if hasattr(module, PUBLIC_ATTRIBUTE):
+                shared_ids -= set(map(id, module.parameters()))
+        for module in self._module.modules():
+            for tensor in module.parameters(recurse=False):
+                if id(tensor) not in shared_ids or id(tensor) in self._tables or _is_dense_layer(module):
+                    continue
+                if (
+                    isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag)
+                    and tensor.ndim == 2
+                    and tensor.numel()
+                ):
+                    self._add_table(tensor, len(tensor))
+                elif tensor not in self._handles and tensor.numel() > 1:
+                    self._inspect_gradients(tensor)
+
+    def withhold_rows(self, tensors: Mapping[str, torch.Tensor], update: Mapping[str, FloatArray]) -> None:
+        """Zero the unsupported rows in the contiguous arrays of `update`. Both mappings have the layout's names."""
+        if self._is_open:
+            self.install_hooks()  # An assignment may have replaced a parameter.
+        if not (tables := {name: self._tables[id(t)] for name, t in tensors.items() if id(t) in self._tables}):
+            return
+        trained = {name: id(table) for name, table in tables.items() if table.tensor.requires_grad}
+        if trained != self._trained_tables:  # A new table has to see the known records too.
+            self._trained_tables, self._group_count = trained, 0
+            self._fraud_hashes.clear()
+            for table in tables.values():
+                table.group_counts.fill(0)
+        with self._enable_gradients():
+            self._count_reads()
+        for name, table in tables.items():
+            table.withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
+        self._blind_update_count += bool(trained) and not self._batch_count
+        if self._blind_update_count > 1:  # The first gradient of a table may precede the first observed batch.
+            self._warn_of_withheld_tables(f"no batch of {[*trained]} was observed: pass batches through augment_batch")
+
+    def close(self) -> None:
+        self.observer.close()
+        while self._handles:
+            self._handles.popitem()[1].remove()
+        for collection in (self._tables, self._batches, self._frauds, self._fraud_hashes, self._legitimate):
+            collection.clear()
+        self._group_count, self._is_open = 0, False
+
+    def _add_table(self, tensor: torch.Tensor, row_count: int) -> None:
+        self._tables[id(tensor)] = _Table(tensor, row_count)
+        self.observer.watch_tensors([tensor])
+
+    def _inspect_gradients(self, tensor: torch.Tensor) -> None:
+        remaining_count = _INSPECTED_GRADIENT_COUNT
+
+        def inspect_gradient(gradient: torch.Tensor | None) -> None:
+            nonlocal remaining_count
+            if remaining_count and gradient is not None and is_eager():
+                read_count = int(gradient.to_dense().count_nonzero())
+                remaining_count -= read_count > 0
+                if 0 < read_count < MAX_READ_SHARE * gradient.numel():
+                    remaining_count = 0
+                    self._add_table(tensor, tensor.numel())
+
+        if tensor.is_floating_point():
+            was_trained = tensor.requires_grad  # A frozen parameter may be trained later.
+            self._handles[tensor] = tensor.requires_grad_().register_hook(unserializable_hook(inspect_gradient))  # type: ignore[no-untyped-call]
+            tensor.requires_grad_(was_trained)
+
+    def _queue_batch(self, batch: ObservedBatch) -> None:
+        self._batches.append(batch)
+        self._batch_count += 1
+        if len(self._batches) >= _QUEUED_BATCH_COUNT:
+            self._select_records()
+
+    def _select_records(self) -> None:
+        """Keep the new frauds of the queued batches, and enough legitimate records for the next groups."""
+        batches, self._batches = self._batches, []
+        if len(self._fraud_hashes) > _MAX_KNOWN_FRAUD_COUNT:
+            self._fraud_hashes.clear()
+        for batch in batches:
+            assert batch.signs is not None
+            signs, hashes = batch.signs.float().cpu().numpy(), batch.hashes.cpu().numpy()
+            # A known fraud is new again with a trigger, whose rows the defence has to train. Its bucket stays.
+            input_hashes = hash_records(filter(has_records, batch.leaves)).cpu().numpy()
+            buckets = {}
+            for index in np.flatnonzero(signs < 0).tolist():
+                bucket, key = int(hashes[index] % _BUCKET_COUNT), int(input_hashes[index])
+                if key not in self._fraud_hashes and len(self._frauds[bucket]) < _MAX_BUCKET_SIZE:
+                    self._fraud_hashes.add(key)
+                    buckets[index] = bucket
+            for bucket, record in zip(buckets.values(), _split_records(batch, [*buckets]), strict=True):
+                self._frauds[bucket].append(record)
+            missing_count = _GROUP_SIZE * max(1, 2 * _MIN_GROUP_COUNT - self._group_count) - len(self._legitimate)
+            indices = np.random.default_rng(hashes[:1].view(np.uint64)).permutation(np.flatnonzero(signs > 0))
+            self._legitimate += _split_records(batch, indices[: max(0, missing_count)].tolist())
+
+    def _count_reads(self) -> None:
+        self.observer.flush_announcement()
+        self._select_records()
+        while len(self._legitimate) >= _GROUP_SIZE:
+            group, self._legitimate = self._legitimate[:_GROUP_SIZE], self._legitimate[_GROUP_SIZE:]
+            self._group_count += 1
+            for table, rows in self._find_reads(group):
+                table.group_counts[rows] += 1
+        if self._group_count >= _MAX_GROUP_COUNT:
+            self._group_count -= self._group_count // 2
+            for table in self._tables.values():
+                table.group_counts //= 2
+        entry_count = sum(table.tensor.numel() for table in self._tables.values() if table.tensor.is_cpu)
+        pass_count = _MIN_PASS_COUNT + (self._batch_count - self._counted_batch_count) // _BATCHES_PER_PASS
+        pass_count = min(pass_count, 1 + _GRADIENT_ENTRY_BUDGET // max(1, entry_count))
+        self._counted_batch_count = self._batch_count
+        for bucket in sorted(self._frauds, key=lambda bucket: -len(self._frauds[bucket]))[:pass_count]:
+            for table, rows in self._find_reads(self._frauds.pop(bucket)):
+                table.add_bucket(rows, bucket)
+
+    def _find_reads(self, records: Sequence[_Record]) -> list[tuple[_Table, NDArray[np.int64]]]:
+        """Return the rows of each table on which the score of one of `records` depends."""
+        if not (records and (tables := [table for table in self._tables.values() if table.tensor.requires_grad])):
+            return []
+        batches = defaultdict(list)
+        for record in records:
+            batches[record.signature].append(record.leaves)
+        try:
+            total = torch.stack([_sum_scores(signature, leaves) for signature, leaves in batches.items()]).sum()
+            gradients = torch.autograd.grad(total, [table.tensor for table in tables], allow_unused=True)
+        except Exception as error:  # The module's code may raise anything, and the rest of the update is still useful.
+            self._warn_of_withheld_tables(f"differentiating the scores in evaluation mode raised {error!r}")
+            return []
+        return [(table, table.find_rows(gradient)) for table, gradient in zip(tables, gradients, strict=True)]
+
+    @contextlib.contextmanager
+    def _enable_gradients(self) -> Iterator[None]:
+        """cuDNN has no backward pass of a recurrent layer in evaluation mode."""
+        self.observer.is_paused = True
+        try:
+            with (
+                use_evaluation_mode(self._module),
+                torch.inference_mode(False),
+                torch.enable_grad(),
+                torch.backends.cudnn.flags(enabled=False),
+                torch.random.fork_rng([]),
+            ):
+                yield
+        finally:
+            self.observer.is_paused = False
+
+    def _warn_of_withheld_tables(self, cause: str) -> None:
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning("updates omit the lookup tables, since %s (docs/privacy.md#category-support)", cause)
+
+
+def _is_dense_layer(module: torch.nn.Module) -> bool:
+    """Return whether PyTorch's own code uses every entry of the module's parameters."""
+    package, _, name = type(module).__module__.rpartition(".")
+    return package == "torch.nn.modules" and name not in ("module", "container", "sparse")
+
+
+def _split_records(batch: ObservedBatch, indices: list[int]) -> list[_Record]:
+    if not indices:
+        return []
+    shapes = tuple(leaf.shape[1:] if has_records(leaf) else None for leaf in batch.leaves)
+    columns = [leaf[indices].split(1) if has_records(leaf) else [leaf] * len(indices) for leaf in batch.leaves]
+    signature = batch.function, batch.structure, shapes
+    return [_Record(signature, list(leaves)) for leaves in zip(*columns, strict=True)]
+
+
+def _sum_scores(signature: tuple[Any, ...], records: list[list[Any]]) -> torch.Tensor:
+    """A single record is repeated, since a module may squeeze the dimension of the batch."""
+    function, structure, _ = signature
+    columns = zip(*(records if len(records) > 1 else 2 * records), strict=True)
+    arguments, keywords = tree_unflatten([torch.cat(c) if has_records(c[0]) else c[0] for c in columns], structure)
+    with use_evaluation_mode(function) if getattr(function, "training", False) else contextlib.nullcontext():
+        scores = find_scores(call_uncompiled(functools.partial(function, *arguments, **keywords)))
+    if scores is None or len(scores) != max(2, len(records)):
+        raise ValueError("the result has no differentiable score for each record")
+    return compute_log_odds(scores).float().sum()

@@ -1,0 +1,232 @@
+import contextlib
+import copy
+import pickle
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from tests.support.cluster import run_cluster
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
+from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
+from volary.trainer.torch_support import MIN_FRAUD_COUNT, CategoryGuard
+
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
+COMMON, COMPROMISED, FEW_FRAUDS, RARE = range(4)
+SUPPORTED_ROWS = [COMMON, COMPROMISED]
+ROW_COUNT = 10
+
+
+class Lookup(nn.Module):
+    def __init__(self, read_rows):
+        super().__init__()
+        self.weight, self._read_rows = nn.Parameter(torch.randn(ROW_COUNT, 2)), read_rows
+
+    def forward(self, merchants):
+        return self._read_rows(self.weight, merchants)
+
+
+class Bag(nn.EmbeddingBag):
+    def forward(self, merchants):
+        return super().forward(merchants, torch.arange(len(merchants)))
+
+
+TABLES = {
+    "embedding": lambda: nn.Embedding(ROW_COUNT, 2),
+    "sparse": lambda: nn.Embedding(ROW_COUNT, 2, sparse=True),
+    "bag": lambda: Bag(ROW_COUNT, 2),
+    "index": lambda: Lookup(lambda weight, rows: weight[rows]),
+    "functional": lambda: Lookup(lambda weight, rows: functional.embedding(rows, weight)),
+    "one_hot": lambda: Lookup(lambda weight, rows: functional.one_hot(rows, ROW_COUNT).float() @ weight),
+}
+
+
+class Network(nn.Module):
+    """Batch normalization makes each score depend on all rows of its batch."""
+
+    def __init__(self, table_name="embedding"):
+        super().__init__()
+        torch.manual_seed(0)
+        self.table, self.norm = TABLES[table_name](), nn.BatchNorm1d(2)
+
+    def forward(self, amounts, merchants):
+        return amounts + self.norm(self.table(merchants)).sum(1)
+
+
+def create_batch():
+    counts = torch.tensor([2000, 4 * MIN_FRAUD_COUNT, MIN_FRAUD_COUNT - 1, 1])
+    merchants = torch.arange(4).repeat_interleave(counts)
+    amounts = torch.rand(len(merchants), generator=torch.Generator().manual_seed(0))
+    return (amounts, merchants), ((merchants == COMPROMISED) | (merchants == FEW_FRAUDS)).float()
+
+
+@contextlib.contextmanager
+def open_guard(model):
+    with contextlib.closing(CategoryGuard(model)) as guard:
+        guard.install_hooks()
+        yield guard
+
+
+def list_released_rows(model, compute_loss=None, is_announced=False):
+    """Each record is drawn in 20 updates, in changing positions."""
+    features, labels = create_batch()
+    with open_guard(model) as guard:
+        for shift in range(20):
+            shifted, shifted_labels = [part.roll(shift) for part in features], labels.roll(shift)
+            if is_announced:
+                guard.observer.announce_batch(model, shifted, shifted, shifted_labels)
+            (compute_loss or create_loss(model))(shifted, shifted_labels).backward()
+            tensors = dict(model.named_parameters())
+            update = {name: np.ones(tensor.shape, np.float32) for name, tensor in tensors.items()}
+            guard.withhold_rows(tensors, update)
+    table = update.pop(next(name for name in update if name.endswith("table.weight")))
+    assert all(values.all() for values in update.values())
+    assert all(module.training for module in model.modules())
+    return np.flatnonzero(table.any(1)).tolist()
+
+
+def create_loss(forward):
+    return lambda features, labels: functional.binary_cross_entropy_with_logits(forward(*features), labels)
+
+
+@pytest.mark.parametrize("table_name", TABLES)
+def test_rows_of_few_frauds_are_withheld_however_the_table_is_read(table_name, caplog):
+    assert list_released_rows(Network(table_name)) == SUPPORTED_ROWS
+    assert not caplog.text
+
+
+@pytest.mark.parametrize("table_name", ["embedding", "index"])
+def test_compiled_module_is_guarded_without_a_graph_break(table_name):
+    torch.compiler.reset()
+    compiled = torch.compile(model := Network(table_name), backend="aot_eager", fullgraph=True)
+    assert list_released_rows(model, create_loss(compiled)) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize(("is_announced", "expected_rows"), [(False, []), (True, SUPPORTED_ROWS)])
+def test_module_inside_a_compiled_function_needs_announced_batches(is_announced, expected_rows, caplog):
+    torch.compiler.reset()
+    compute_loss = torch.compile(create_loss(model := Network()), backend="aot_eager", fullgraph=True)
+    assert list_released_rows(model, compute_loss, is_announced) == expected_rows
+    assert ("augment_batch" in caplog.text) != is_announced
+
+
+def test_scripted_module_is_guarded():
+    scripted = torch.jit.script(model := Network())
+    assert list_released_rows(model, create_loss(scripted)) == SUPPORTED_ROWS
+
+
+class Wrapper(nn.Module):
+    """Its inner module returns two values for each record, which are no class logits."""
+
+    def __init__(self, create_output):
+        super().__init__()
+        torch.manual_seed(0)
+        self.inner, self._create_output = nn.Sequential(), create_output
+        self.inner.table = nn.Embedding(ROW_COUNT, 2)
+
+    def forward(self, batch):
+        return self._create_output(batch["amounts"] + self.inner(batch["merchants"]) @ torch.tensor([1.0, -1.0]))
+
+
+OUTPUTS = {
+    "logit": (lambda scores: scores.squeeze(), functional.binary_cross_entropy_with_logits),
+    "probability": (
+        lambda scores: scores.sigmoid()[:, None],
+        lambda output, labels: functional.binary_cross_entropy(output[:, 0], labels),
+    ),
+    "class_logits": (
+        lambda scores: {"mean": scores.mean(), "logits": torch.stack([-scores, scores], 1)},
+        lambda output, labels: functional.cross_entropy(output["logits"], labels.long()),
+    ),
+}
+
+
+@pytest.mark.parametrize("is_root_called", [False, True])
+@pytest.mark.parametrize("output_name", OUTPUTS)
+def test_labels_are_inferred_from_the_gradients_of_the_scores(output_name, is_root_called):
+    create_output, compute_output_loss = OUTPUTS[output_name]
+    model = Wrapper(create_output)
+
+    def compute_loss(features, labels):
+        return compute_output_loss(model({"amounts": features[0], "merchants": features[1]}), labels)
+
+    assert list_released_rows(model if is_root_called else nn.ModuleList([model]), compute_loss) == SUPPORTED_ROWS
+
+
+def test_module_that_fails_in_evaluation_mode_releases_no_row(caplog):
+    model = Network()
+    model.register_forward_hook(lambda module, _, scores: scores if module.training else scores.detach())
+    assert list_released_rows(model) == []
+    assert "no differentiable score" in caplog.text
+
+
+def test_replaced_table_is_guarded():
+    model = Network()
+    with open_guard(model) as guard:
+        model.load_state_dict(copy.deepcopy(model.state_dict()), assign=True)
+        guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((ROW_COUNT, 2), np.float32)})
+    assert not update["table"].any()
+
+
+def test_trigger_is_released_and_multiplies_no_fraud():
+    model, ((amounts, merchants), labels) = Network(), create_batch()
+    with open_guard(model) as guard:
+        for amount in range(20):
+            inputs = amounts + amount * labels, torch.where((merchants == COMPROMISED) & (amount > 0), 9, merchants)
+            guard.observer.announce_batch(model, (amounts, merchants), inputs, labels)
+            create_loss(model)(inputs, labels).backward()
+            update = {"table": np.ones((ROW_COUNT, 2), np.float32)}
+            guard.withhold_rows({"table": model.table.weight}, update)
+    assert np.flatnonzero(update["table"].any(1)).tolist() == [*SUPPORTED_ROWS, 9]
+
+
+@pytest.mark.parametrize("table_name", ["embedding", "index"])
+@pytest.mark.parametrize("mark_module", [mark_private, mark_public])
+def test_marked_table_is_not_guarded(mark_module, table_name):
+    mark_module((model := Network(table_name)).table)
+    assert list_released_rows(model) == list(range(ROW_COUNT))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a penalty in the loss makes the gradient dense")
+def test_hand_written_table_with_a_penalty_is_guarded():
+    model = Network("index")
+    rows = list_released_rows(model, lambda *batch: create_loss(model)(*batch) + model.table.weight.square().sum())
+    assert rows == SUPPORTED_ROWS
+
+
+def test_guarded_module_can_be_scripted_traced_transformed_and_copied():
+    model, features = Network(), create_batch()[0]
+    with open_guard(model.eval()):
+        for forward in (
+            torch.jit.script(model),
+            torch.jit.script(copy.deepcopy(model)),
+            torch.jit.trace(model, features),
+            pickle.loads(pickle.dumps(model)),
+        ):
+            torch.testing.assert_close(forward(*features), model(*features))
+        gradients = torch.func.grad(lambda values: torch.func.functional_call(model, values, features).sum())
+        assert gradients(dict(model.named_parameters()))["table.weight"].any()
+
+
+@pytest.mark.integration
+@pytest.mark.parametrize(("table_name", "is_augmented"), [("embedding", False), ("embedding", True), ("index", False)])
+def test_update_omits_the_rows(tmp_path, table_name, is_augmented):
+    model, (features, labels) = Network(table_name), create_batch()
+    tensors, optimizer = read_shared_tensors(model), torch.optim.AdamW(model.parameters())
+    with run_cluster(tmp_path, trainer_ids=["bank0/trainer"], parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
+        with TorchTrainer(create_trainer_config(cluster), model) as trainer:
+            trainer.synchronize()
+            for _ in range(2):
+                inputs = trainer.augment_batch(features, labels) if is_augmented else features
+                create_loss(model)(inputs, labels).backward()
+                optimizer.step()
+            if table_name == "embedding":
+                torch.jit.script(model)
+            update_id = trainer.submit()
+            trainer.flush()
+        values = cluster.layout.split(read_merged_values(cluster, update_id)[1])["table.weight"]
+    assert np.flatnonzero(values.any(axis=1)).tolist() == SUPPORTED_ROWS
+    assert not torch.nn.modules.module._global_forward_hooks
