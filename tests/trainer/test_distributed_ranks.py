@@ -261,3 +261,12 @@ def test_errors_and_score_functions_block_no_rank(tmp_path, cluster):
     config = create_trainer_config(cluster)
     calls = [(function, config) for function in (check_score_function, check_failed_start, check_sharded_modules)]
     torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ranks may train separate models")
+def test_missing_broadcast_is_refused_without_distributed_data_parallel(cluster, monkeypatch):
+    monkeypatch.setattr(TorchTrainer, "_has_unsynchronized_ranks", lambda _: True)
+    with TorchTrainer(create_trainer_config(cluster), module := create_module()) as trainer:
+        trainer.synchronize()
+        with pytest.raises(InputError, match="no broadcast followed"):
+            take_step(module, torch.optim.SGD(module.parameters(), 0.1))

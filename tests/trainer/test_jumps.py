@@ -347,3 +347,21 @@ def test_copies_of_the_module_are_independent_of_the_trainer(cluster):
         loop.write_weight(INITIAL_WEIGHT + 1)
         assert trainer.submit() is not None
     assert not loop.module._load_state_dict_post_hooks
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sdk-jumps.md")
+def test_checkpoint_before_many_steps_without_a_call_is_discarded(cluster):
+    with (loop := NumpyLoop()).create_trainer(cluster.config) as trainer:
+        loop.write_weight(run_periods(trainer, loop, 4, is_synchronizing=False)[1])
+        for _ in range(10):
+            loop.take_step()
+        assert trainer.submit() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sdk-jumps.md")
+def test_long_step_that_reverses_the_recent_work_is_kept(cluster):
+    with (loop := NumpyLoop()).create_trainer(cluster.config) as trainer:
+        run_periods(trainer, loop, 4)
+        loop.rate, loop.compute_gradient = 0.7, lambda: loop.read_weight() - INITIAL_WEIGHT
+        loop.take_step()
+        assert trainer.submit() is not None

@@ -194,3 +194,21 @@ def test_work_is_sent_to_a_starving_store_only_by_a_call(cluster):
         assert trainer.should_submit() and not trainer.has_pending_update
         trainer.submit()
         assert trainer.flush().state is UpdateState.MERGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update needs one of the last S versions")
+def test_trainer_without_a_model_fills_a_starving_buffer(cluster):
+    cluster.is_link_down = True
+    cluster.call(cluster.commit_versions(MAX_STALENESS + 1))
+    with RecordedTrainer(cluster, 1) as trainer:
+        wait_for_request(cluster, trainer)
+        assert try_synchronize(trainer) is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the loop's thread may read the parameters")
+def test_work_is_sent_to_a_starving_store_between_calls(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        trainer.flat += 1
+        wait_for_request(cluster, trainer)
+        poll_until(lambda: trainer.select_events(OutcomeEvent), timeout=1)
