@@ -2,6 +2,7 @@
 
     python benchmarks/private_learning.py epsilon=3 data=payments seed=900
     python benchmarks/private_learning.py epsilon=0 data=payments seed=900
+    python benchmarks/private_learning.py is_compressed=true seed=900
 
 Each KEY=VALUE names a field of SimulationSettings or of PrivacySettings, or a constant of `private.gradient`.
 All records have one lifetime. A step reads a sample of a trainer's stream, and scales the sum to the stream's
@@ -15,6 +16,7 @@ import sys
 import msgspec
 import numpy as np
 
+from volary.aggregation.rule8 import optimizer as rule_optimizer
 from volary.fraud.training.private import gradient
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
@@ -34,6 +36,10 @@ class PrivacySettings(msgspec.Struct):
     represented_trainer_count: int = 1200
     lifetime_days: float | None = None
     """At least the run, which is the default."""
+    is_compressed: bool = False
+    """Each update stands for many of a lifetime of days: the rule has its final rate, times their summed length."""
+    late_lifetime_days: float | None = None
+    """In the second half of the run, each update has a trainer's whole noise at this lifetime, and full length."""
     record_factor: float = 1.0
     """Multiplies the size of every stream."""
 
@@ -43,6 +49,7 @@ class PrivateModel(ReferenceModel):
 
     policy = None
     noise_factor = 1.0
+    late_time, late_noise_factor = math.inf, 1.0
     class_counts = None
     """By the `id` of a trainer's sample."""
 
@@ -68,7 +75,8 @@ class PrivateModel(ReferenceModel):
             trainer.synchronize()
             share, spent_time = (pace.get_time() - spent_time) / self.policy.lifetime_seconds, pace.get_time()
             total = self._rng.standard_normal(self.network.flat.size, np.float32)
-            total *= self.noise_factor * compute_noise_multiplier(self.policy, share)
+            noise_factor = self.late_noise_factor if spent_time > self.late_time else self.noise_factor
+            total *= noise_factor * compute_noise_multiplier(self.policy, share)
             for rows, record_count, row_count in zip(class_rows, record_counts, SAMPLE_ROW_COUNTS, strict=True):
                 sample = self._dataset.select_rows(self._rng.choice(rows, min(row_count, len(rows)), replace=False))
                 sample_sum = gradient.sum_clipped_gradients(self.network, sample, gradient.DEFAULT_LEGITIMATE_RATE)
@@ -91,6 +99,13 @@ def measure_run(fields):
     PrivateModel.noise_factor = math.sqrt(len(class_counts) / privacy.represented_trainer_count)
     lifetime_days = privacy.lifetime_days or settings.duration_seconds / SECONDS_PER_DAY
     PrivateModel.policy = PrivacyPolicy(start_time=None, epsilon=privacy.epsilon, lifetime_days=lifetime_days)
+    if privacy.is_compressed:
+        length = math.sqrt(gradient.FULL_STEP_COUNT * settings.min_submit_interval_seconds / settings.duration_seconds)
+        rule_optimizer.FINAL_LEARNING_RATE *= length
+        rule_optimizer.INITIAL_LEARNING_RATE = rule_optimizer.FINAL_LEARNING_RATE
+    if privacy.late_lifetime_days:
+        PrivateModel.late_time = settings.duration_seconds / 2
+        PrivateModel.late_noise_factor = math.sqrt(privacy.late_lifetime_days / lifetime_days)
     result = run_simulation(settings, workload=workload)
     last, times = result.curve[-1], [point.time for point in result.curve]
     curve = np.interp(np.array([0.1, 0.25, 0.5, 0.75, 1]) * times[-1], times, [point.auprc for point in result.curve])
