@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -6,6 +8,7 @@ from volary.testbed.data.dataset_files import map_dataset
 from volary.testbed.data.streams import RECORD_COUNT_RANGE, Consortium, SampleSizes, load_streams
 from volary.testbed.data.unusual_banks import OWN_PATTERN
 from volary.testbed.data.workload import create_workload, save_workload
+from volary.testbed.models.metrics import measure_model
 from volary.testbed.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.synthetic import create_generator
@@ -82,3 +85,9 @@ def test_scenario_with_streams_declares_their_records_and_saves_weighted_samples
     for trainer_ids, rows in zip(workload.topology.trainers_by_bank.values(), workload.bank_tests, strict=True):
         legitimate_count, fraud_count = sum(map(class_counts.get, trainer_ids))
         assert compute_fraud_odds(rows) == pytest.approx(fraud_count / legitimate_count)
+
+
+def test_constant_scores_have_the_auprc_of_the_streams_fraud_rate_and_not_of_the_samples(streams):
+    model = SimpleNamespace(compute_scores=lambda rows: np.zeros(len(rows), np.float32))
+    fraud_rate = streams.class_counts[:, 1].sum() / streams.class_counts.sum()
+    assert measure_model(model, streams.test, None, None).auprc == pytest.approx(fraud_rate)

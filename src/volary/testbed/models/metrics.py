@@ -30,6 +30,7 @@ def measure_model(
 ) -> ModelMetrics:
     """`pattern_frauds` count only in the recall of single patterns. `test_banks` is the bank index of each test row."""
     metrics = compute_metrics(scores := model.compute_scores(test), test)
+    metrics = msgspec.structs.replace(metrics, auprc=measure_auprc(scores, test))
     bank_auprcs = {} if test_banks is None else _measure_banks(scores, test.labels, test_banks)
     if pattern_frauds is not None:
         scores = np.append(scores, model.compute_scores(pattern_frauds))
