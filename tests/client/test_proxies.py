@@ -110,7 +110,7 @@ async def test_answer_that_is_not_http_does_not_reveal_the_password(tmp_path, mo
     async with Cluster(tmp_path) as cluster, serve_proxy(monkeypatch, send_alert, f"user:{password}@"):
         client = await cluster.connect(cluster.admin_id, timeout=0)
         await cluster.stop_replica(0)
-        with pytest.raises(UnavailableError, match="through HTTPS_PROXY: ClientResponseError") as error:
+        with pytest.raises(UnavailableError, match="through HTTPS_PROXY: HttpProtocolError") as error:
             await client.poll_head()
     assert "secret" not in str(error.value)
 

@@ -12,6 +12,7 @@ from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.client.transport import Request, StallError, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context, create_server_context
+from volary.protocol.errors import UnavailableError
 
 pytestmark = pytest.mark.integration
 
@@ -78,3 +79,44 @@ async def test_unsolicited_response_closes_the_connection(tmp_path):
             assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
             is_idle.set()
             await asyncio.wait_for(is_closed.wait(), 30)
+
+
+@contextlib.asynccontextmanager
+async def serve_one_request_per_connection(tmp_path):
+    """Yield a transport, the port and the requests. The server closes a connection at its second request."""
+
+    async def answer_first_request(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+            requests.append(await reader.readuntil(b"\r\n\r\n"))
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
+            requests.append(await reader.readuntil(b"\r\n\r\n"))
+
+    requests = []
+    async with contextlib.aclosing(Cluster(tmp_path)) as cluster:
+        context = create_server_context(cluster.configs[0].credentials)
+        transport = Transport(create_client_context(cluster.consortium.credentials[cluster.admin_id]), REPLICA_DNS_NAME)
+        server = await asyncio.start_server(answer_first_request, "127.0.0.1", 0, ssl=context)
+        async with server, contextlib.aclosing(transport):
+            yield transport, server.sockets[0].getsockname()[1], requests
+
+
+async def test_only_an_idempotent_request_is_repeated_after_an_idle_connection_was_closed(tmp_path):
+    async with serve_one_request_per_connection(tmp_path) as (transport, port, requests):
+        url = f"https://127.0.0.1:{port}"
+        for _ in range(2):
+            assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
+        with pytest.raises(UnavailableError):
+            await transport.send_request(url, Request("POST", "/"), 60)
+        with pytest.raises(UnavailableError, match="not percent-encoded"):
+            await transport.send_request(url, Request("GET", "/ HTTP/1.1\r\n\r\nGET /"), 60)
+    assert [request.split()[0] for request in requests] == [b"GET", b"GET", b"GET", b"POST"]
+
+
+async def test_address_that_drops_packets_does_not_hide_the_next(tmp_path, monkeypatch):
+    async def resolve_host(*arguments, **options):
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", item) for item in (full.getsockname(), ("127.0.0.1", port))]
+
+    async with serve_one_request_per_connection(tmp_path) as (transport, port, _):
+        with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
+            monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_host)
+            assert await transport.send_request("https://replica.invalid", Request("GET", "/"), 60) == b"ok"

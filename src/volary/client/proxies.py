@@ -31,7 +31,7 @@ def list_proxies(url: str) -> list[URL | None]:
 
 
 def create_proxy_headers(proxy: URL) -> dict[str, str]:
-    """Return the credentials of `proxy` as a header. aiohttp would put those of a URL into its error messages."""
+    """Return the credentials of `proxy` as a header."""
     if proxy.raw_user is None and proxy.raw_password is None:
         return {}
     credentials = urllib.parse.unquote_to_bytes(f"{proxy.raw_user or ''}:{proxy.raw_password or ''}")

@@ -2,31 +2,23 @@
 
 import asyncio
 import contextlib
-import errno
 import socket
 import ssl
 import struct
 import time
 from collections.abc import Callable, Collection
-from contextvars import ContextVar
 from dataclasses import dataclass
-from http import HTTPStatus
-from typing import Any
 from urllib.parse import quote
 
-import aiohttp
 import msgspec
-from aiohttp.abc import AbstractStreamWriter
-from aiohttp.client_proto import ResponseHandler
-from aiohttp.connector import Connection
-from aiohttp.http import HttpProcessingError
 from yarl import URL
 
-from volary.client.proxies import create_proxy_headers, list_proxies
+from volary.client.connection_pool import Connection, ConnectionPool
+from volary.client.http_response import ResponseParser
+from volary.client.proxies import list_proxies
 from volary.client.responses import MAX_RESPONSE_SIZE, decode_json
 from volary.client.transfer_meter import SILENCE_SECONDS, TransferMeter, current_meter
 from volary.concurrency import cancel_tasks
-from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import CHAIN_HEADER, HOLD_HEADER, Refusal, UploadProgress
@@ -36,13 +28,10 @@ MIN_RESUMABLE_SIZE = 2**16
 """Sending a smaller request body again costs less than the round trip that resumes it."""
 
 _SAMPLES_PER_TIMEOUT = 4
-_KEEPALIVE_SECONDS = 70.0
 _MIN_HANDSHAKE_QUEUE_SECONDS = 0.4
 """A busy replica closes a connection later than this, and a TCP proxy in front of a stopped one sooner."""
 _TCP_INFO = struct.Struct("=24xI40xI48xQQ")
 """`tcpi_unacked`, `tcpi_rtt`, `tcpi_bytes_acked` and `tcpi_bytes_received` in Linux's `struct tcp_info`."""
-_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-_WRITE_SIZE = 2**18
 _PROGRESS_POLL_SECONDS = 1.0
 _POLLED_STALL_FACTOR = 3
 """A poll of the progress needs round trips, and often a handshake, on the link that the upload saturates."""
@@ -86,15 +75,13 @@ class _Watchdog:
     """
 
     def __init__(self, timeout: asyncio.Timeout, request: Request, stall_timeout: float) -> None:
-        self.transport: asyncio.Transport | None = None
+        self.connection: Connection | None = None
         self.is_connected = False
-        """The TCP handshake has ended. `transport` is set only after the TLS handshake."""
-        self.received_size = 0
+        """The TCP handshake has ended. `connection` is set only after the TLS handshake."""
+        self.parser = ResponseParser(request.max_size, request.received)
         self.reported_size = 0
         """The bytes of the body that the request's `progress_path` has last reported."""
         self.meter = current_meter.get(TransferMeter())
-        self.server_fingerprints = request.server_fingerprints
-        self.is_resumable = request.body is not None and len(request.body) >= MIN_RESUMABLE_SIZE
         self._timeout = timeout
         self._wait_seconds = request.wait_seconds
         self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
@@ -105,8 +92,11 @@ class _Watchdog:
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(self._interval, self._sample_progress)
 
-    def attach_transport(self, transport: asyncio.Transport | None) -> None:
-        self.transport, self.is_connected = transport, True
+    def record_tcp_handshake(self) -> None:
+        self.is_connected = True
+
+    def attach_connection(self, connection: Connection) -> None:
+        self.connection, self.is_connected = connection, True
         self._initial_byte_count = self._read_byte_count()
         if self._wait_seconds:
             self.meter.hold_end = time.monotonic() + self._wait_seconds
@@ -115,31 +105,19 @@ class _Watchdog:
 
     def get_transferred_size(self) -> int:
         sent_size = self._read_byte_count() - self._initial_byte_count
-        return self.reported_size if self.meter.buffered_size else max(self.received_size, sent_size)
+        return self.reported_size if self.meter.buffered_size else max(self.parser.received_size, sent_size)
 
     def is_silent(self) -> bool:
-        has_no_progress = self.received_size == 0 and self._read_byte_count() == self._initial_byte_count
+        has_no_progress = self.parser.received_size == 0 and self._read_byte_count() == self._initial_byte_count
         return not self.is_connected or (has_no_progress and self._is_acknowledgement_due)
 
     def cancel_timer(self) -> None:
         self._timer.cancel()
 
-    def abort_connection(self) -> None:
-        """Reset the connection, so that queued bytes stop using the link and no TLS shutdown is awaited."""
-        if (connection := self._get_socket()) is not None and self.transport is not None:
-            with contextlib.suppress(OSError):
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-            self.transport.abort()
-
-    def _get_socket(self) -> Any:
-        if self.transport is None or self.transport.is_closing():
-            return None
-        return self.transport.get_extra_info("socket")
-
     def _read_byte_count(self) -> int:
-        if hasattr(socket, "TCP_INFO") and (connection := self._get_socket()) is not None:
+        if hasattr(socket, "TCP_INFO") and self.connection is not None:
             with contextlib.suppress(OSError, struct.error):
-                info: bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                info = self.connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
                 unacknowledged_count, round_trip_microseconds, *byte_counts = _TCP_INFO.unpack(info)
                 self._byte_count = sum(byte_counts)
                 is_round_trip_short = round_trip_microseconds / 1e6 < SILENCE_SECONDS / 2
@@ -147,90 +125,13 @@ class _Watchdog:
         return self._byte_count
 
     def _sample_progress(self) -> None:
-        progress = (self.received_size, self._read_byte_count(), self.reported_size)
+        progress = (self.parser.received_size, self._read_byte_count(), self.reported_size)
         self._idle_sample_count = self._idle_sample_count + 1 if progress == self._progress else 0
         self._progress = progress
         if self._idle_sample_count < _SAMPLES_PER_TIMEOUT:
             self._timer = self._loop.call_later(self._interval, self._sample_progress)
         elif not self._timeout.expired():
             self._timeout.reschedule(self._loop.time())
-
-
-_current_watchdog: ContextVar[_Watchdog] = ContextVar("current_watchdog")
-
-
-class _AbortingProtocol(ResponseHandler):
-    _is_response_due = False
-
-    def set_response_params(self, **options: Any) -> None:
-        """aiohttp calls it once before each request."""
-        self._is_response_due = True
-        super().set_response_params(**options)
-
-    def feed_data(self, data: Any, size: int = 0) -> None:
-        """aiohttp would queue without limit the responses that no request asked for."""
-        if data[0].code == HTTPStatus.CONTINUE:
-            return  # Its bytes have counted as progress.
-        if self._is_response_due:
-            self._is_response_due = False
-            super().feed_data(data, size)
-        else:
-            self.abort()
-
-    def close(self) -> None:
-        """aiohttp does not await a TLS shutdown, so its socket would outlive the session and the event loop."""
-        self.abort()
-
-
-class _CheckingConnector(aiohttp.TCPConnector):
-    def __init__(self, context: ssl.SSLContext) -> None:
-        super().__init__(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS)
-        self._factory = self._create_protocol  # type: ignore[assignment]
-
-    def _create_protocol(self) -> ResponseHandler:
-        """aiohttp calls it between the TCP handshake and the TLS handshake."""
-        _current_watchdog.get().is_connected = True
-        return _AbortingProtocol(self._loop)
-
-    async def connect(self, *arguments: Any, **options: Any) -> Connection:
-        connection = await super().connect(*arguments, **options)
-        if (fingerprints := _current_watchdog.get().server_fingerprints) and connection.transport is not None:
-            certificate = connection.transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-            if read_fingerprint(certificate) not in fingerprints:
-                connection.close()
-                raise UnavailableError("the roster does not list the server's certificate")
-        return connection
-
-
-class _WatchedResponse(aiohttp.ClientResponse):
-    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        watchdog = _current_watchdog.get()
-        watchdog.attach_transport(connection.transport)
-        try:
-            return await super().start(connection)
-        except asyncio.CancelledError:
-            watchdog.abort_connection()
-            raise
-        except aiohttp.ClientConnectionError as error:
-            if watchdog.is_resumable:
-                # aiohttp would send the whole body again after this type of error.
-                raise UnavailableError(f"the upload was interrupted: {error}") from error
-            raise
-
-
-class _BufferPayload(aiohttp.Payload):
-    """Writes a buffer in slices, so that TLS never holds an encrypted copy of all of it."""
-
-    def __init__(self, value: Buffer) -> None:
-        super().__init__(memoryview(value), content_type="application/octet-stream")
-        self._size = len(value)
-
-    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
-        return str(self._value, encoding, errors)
-
-    async def write(self, writer: AbstractStreamWriter) -> None:
-        for start in range(0, len(self._value), _WRITE_SIZE):
-            await writer.write(self._value[start : start + _WRITE_SIZE])
 
 
 class Transport:
@@ -250,18 +151,10 @@ class Transport:
         self._may_use_proxy = may_use_proxy
         self._proxies: dict[str, list[URL | None]] = {}
         """By server URL. The route that last connected comes first."""
-        self._server_name = server_name
-        self._session = aiohttp.ClientSession(
-            connector=_CheckingConnector(context),
-            timeout=aiohttp.ClientTimeout(),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
-            auto_decompress=False,
-            response_class=_WatchedResponse,
-        )
+        self._pool = ConnectionPool(context, server_name)
 
     async def aclose(self) -> None:
-        await self._session.close()
+        await self._pool.aclose()
 
     async def send_request(self, url: str, request: Request, stall_timeout: float = STALL_TIMEOUT_SECONDS) -> bytes:
         """Return the response body from the server at `url`.
@@ -301,12 +194,11 @@ class Transport:
         progress_path = None if proxy is None else request.progress_path
         stall_timeout *= _POLLED_STALL_FACTOR if progress_path else 1
         try:
-            async with asyncio.timeout(None) as timeout, contextlib.AsyncExitStack() as stack:
+            async with asyncio.timeout(None) as timeout:
                 watchdog = _Watchdog(timeout, request, stall_timeout)
-                if progress_path:
-                    poller = asyncio.create_task(self._poll_progress(url, request, watchdog, stall_timeout))
-                    stack.push_async_callback(cancel_tasks, [poller])
-                token = _current_watchdog.set(watchdog)
+                poller = progress_path and asyncio.create_task(
+                    self._poll_progress(url, request, watchdog, stall_timeout)
+                )
                 meter = watchdog.meter
                 meter.buffered_size = len(request.body or b"") if progress_path else 0
                 meter.is_held = request.wait_seconds > 0 or progress_path is not None
@@ -315,23 +207,23 @@ class Transport:
                 try:
                     return await self._exchange(proxy, url, request, watchdog)
                 finally:
-                    if watchdog.transport is not None:
+                    if watchdog.connection is not None:
                         connected.set()
-                    meter.finished_size, meter.get_current_size, meter.is_silent = meter.get_size(), int, bool
-                    meter.hold_end, meter.buffered_size = 0.0, 0
+                    if meter.is_raced:
+                        meter.finished_size = meter.get_size()
+                    meter.get_current_size, meter.is_silent, meter.hold_end, meter.buffered_size = int, bool, 0.0, 0
                     watchdog.cancel_timer()
-                    _current_watchdog.reset(token)
+                    if poller:
+                        await cancel_tasks([poller])
         except TimeoutError as error:
             raise StallError(f"no progress for {stall_timeout:.1f} s") from error
-        except aiohttp.ClientConnectorCertificateError as error:
-            raise IntegrityError(f"certificate of {url} is not accepted: {error.certificate_error}") from error
-        except aiohttp.ClientHttpProxyError as error:
-            raise UnavailableError(f"the proxy answered CONNECT with status {error.status}") from None
-        except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError) as error:
+        except ssl.SSLCertVerificationError as error:
+            raise IntegrityError(f"certificate of {url} is not accepted: {error}") from error
+        except ConnectionRefusedError as error:
+            raise UnavailableError("connection refused") from error
+        except (OSError, ValueError) as error:
             # ValueError: a stored roster may hold a host name that the resolver cannot encode.
-            if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
-                raise UnavailableError("connection refused") from error
-            if isinstance(error, aiohttp.ClientConnectorError) and isinstance(error.os_error, ConnectionResetError):
+            if isinstance(error, ConnectionResetError) and watchdog.connection is None:
                 is_busy = time.monotonic() - start_time >= _MIN_HANDSHAKE_QUEUE_SECONDS
                 error_type = HandshakeRefusedError if is_busy else UnavailableError
                 raise error_type("the server closed the connection during the TLS handshake") from error
@@ -349,42 +241,30 @@ class Transport:
                 watchdog.meter.poll_count += 1
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
-        offset = len(request.received or b"")
+        offset = watchdog.parser.start_offset
         headers = {"Range": f"bytes={offset}-"} if offset else {}
         if watchdog.meter.is_raced:  # Only the race would end a request that gets interim responses forever.
             headers[HOLD_HEADER] = str(request.wait_seconds)
         if (chain_id := self._get_chain_id()) is not None:
             headers[CHAIN_HEADER] = quote(chain_id)
-        async with self._session.request(
-            request.method,
-            URL(url + request.path, encoded=True),
-            data=_BufferPayload(request.body) if request.body else None,
-            headers=headers,
-            allow_redirects=False,
-            proxy=proxy and proxy.with_user(None),
-            proxy_headers=create_proxy_headers(proxy) if proxy else None,
-            server_hostname=self._server_name,
-        ) as response:
-            is_success = 200 <= response.status < 300
-            body = request.received if is_success and request.received is not None else bytearray()
-            if response.status != 206:
-                offset = 0
-            max_size = request.max_size if is_success else _WRITE_SIZE
+        parser = watchdog.parser
+        may_repeat = request.method != "POST" and len(request.body or b"") < MIN_RESUMABLE_SIZE
+        while not parser.is_complete:
+            connection = await self._pool.acquire_connection(url, proxy, watchdog.record_tcp_handshake)
+            if request.server_fingerprints and connection.fingerprint not in request.server_fingerprints:
+                connection.abort()
+                raise UnavailableError("the roster does not list the server's certificate")
+            watchdog.attach_connection(connection)
             try:
-                while data := await response.content.readany():
-                    body[offset : offset + len(data)] = data
-                    offset += len(data)
-                    watchdog.received_size += len(data)
-                    if len(body) > max_size:
-                        body.clear()
-                        raise IntegrityError(f"response to {request.path} exceeds max_size {max_size}")
-            except asyncio.CancelledError:
-                if response.connection is not None:
-                    watchdog.abort_connection()
-                raise
-        if not is_success:
-            raise _decode_refusal(response.status, body)
-        return bytes(memoryview(body)[:offset])
+                await connection.send_request(request.method, request.path, headers, request.body, parser)
+            except ConnectionResetError:
+                # The server may have closed the idle connection while the request was sent.
+                if not (may_repeat and connection.is_reused) or parser.has_started:
+                    raise
+                may_repeat, watchdog.connection = False, None
+        if not parser.is_success:
+            raise _decode_refusal(parser.status, parser.get_body())
+        return parser.get_body()
 
 
 def _decode_refusal(status: int, body: Buffer) -> RefusalError | UnavailableError:

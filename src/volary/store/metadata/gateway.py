@@ -5,11 +5,13 @@ The gateway writes 64-bit integers as strings, omits default values, and ignores
 
 import asyncio
 import contextlib
+import sys
 from typing import TypeVar
 
-import aiohttp
 import msgspec
 
+from volary.client.connection_pool import ConnectionPool
+from volary.client.http_response import ResponseParser
 from volary.configuration import Credentials
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
@@ -62,24 +64,18 @@ class EtcdGateway:
     def __init__(self, url: str, credentials: Credentials) -> None:
         self._url = url
         self._credentials = credentials
-        self._session: aiohttp.ClientSession | None = None
+        self._pool: ConnectionPool | None = None
         self._leader_timeouts: set[asyncio.Timeout] = set()
 
     def open(self) -> None:
         """Load the credentials and allow requests, until `close`."""
-        connector = aiohttp.TCPConnector(ssl=create_client_context(self._credentials), keepalive_timeout=300)
-        self._session = aiohttp.ClientSession(
-            connector=connector,
-            timeout=aiohttp.ClientTimeout(),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            skip_auto_headers=("Accept-Encoding", "User-Agent"),
-        )
+        self._pool = ConnectionPool(create_client_context(self._credentials), REPLICA_DNS_NAME)
 
     async def close(self) -> None:
-        session, self._session = self._session, None
+        pool, self._pool = self._pool, None
         self.abort_requests()
-        if session is not None:
-            await session.close()
+        if pool is not None:
+            await pool.aclose()
 
     def abort_requests(self) -> None:
         """Fail the requests that wait for a leader. etcd holds one that it forwarded to a lost leader for 7 s."""
@@ -98,29 +94,25 @@ class EtcdGateway:
         requires_leader: bool = True,
     ) -> T:
         """POST `request` to `/v3/<path>`. Raise RefusalError if no retry can succeed, else UnavailableError."""
-        if self._session is None:
+        if self._pool is None:
             raise UnavailableError("etcd is not running")
-        timeout = asyncio.timeout(timeout_seconds)
+        timeout, response = asyncio.timeout(timeout_seconds), ResponseParser(sys.maxsize)
+        headers = _REQUIRE_LEADER if requires_leader else {}
         try:
             async with timeout:
                 if requires_leader:
                     self._leader_timeouts.add(timeout)
-                async with self._session.post(
-                    f"{self._url}/v3/{path}",
-                    data=msgspec.json.encode(request),
-                    headers=_REQUIRE_LEADER if requires_leader else None,
-                    server_hostname=REPLICA_DNS_NAME,
-                ) as response:
-                    body = await response.read()
+                connection = await self._pool.acquire_connection(self._url)
+                await connection.send_request("POST", f"/v3/{path}", headers, msgspec.json.encode(request), response)
         except TimeoutError as error:
             raise UnavailableError(f"etcd {path}: timeout or leader change") from error
-        except (aiohttp.ClientError, OSError) as error:
+        except OSError as error:
             raise UnavailableError(f"etcd {path}: {error}") from error
         finally:
             self._leader_timeouts.discard(timeout)
         if response.status != 200:
-            raise _decode_error(path, response.status, body)
-        return msgspec.json.decode(body, type=response_type, strict=False)
+            raise _decode_error(path, response.status, response.get_body())
+        return msgspec.json.decode(response.get_body(), type=response_type, strict=False)
 
     async def commit_barrier(self) -> int:
         """Append an entry to the replicated log, wait until this member has applied it, and return the revision."""
