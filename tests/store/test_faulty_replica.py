@@ -11,6 +11,7 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
 from volary.client import store_client
 from volary.client.download import download_version
+from volary.client.transport import StallError
 from volary.codec.snapshot import describe_snapshot
 from volary.identity.quorum import verify_model_certificate
 from volary.identity.roster import compute_roster_hash
@@ -23,7 +24,7 @@ from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, Up
 from volary.protocol.outcome_tree import OutcomeTree, create_outcome_table
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
 from volary.protocol.update import compute_update_id
-from volary.store.quorum.verdicts import Answers, Verdict
+from volary.store.quorum.verdicts import STATEMENTS_PATH, Answers, Verdict
 
 pytestmark = pytest.mark.integration
 
@@ -90,6 +91,42 @@ async def test_outdated_head_fails_a_first_read_and_a_later_poll(cluster, liar, 
     for client, after in ((await connect_to_liar(cluster, cluster.admin_id), -1), (reader, 1)):
         with pytest.raises(error_type, match=message):
             await client.poll_head(after)
+
+
+@pytest.mark.parametrize("lists_nonce", [False, True])
+async def test_shared_certificate_proves_only_its_own_nonces(cluster, liar, lists_nonce):
+    fresh_heads, nonces = liar.replica.fresh_heads, ("a" * 32, "b" * 32)
+    publication, certify_head = liar.replica.publisher.publication, fresh_heads.certify_head
+    results = await asyncio.gather(*(certify_head(publication, nonce) for nonce in nonces))
+    assert [result.nonces for result in results] == [nonces] * 2
+
+    async def share_certificate(publication, nonce):
+        return (await asyncio.gather(certify_head(publication, nonces[0]), certify_head(publication, nonce)))[1]
+
+    async def replay_certificate(publication, nonce):
+        return results[0]._replace(nonces=(*nonces, nonce) if lists_nonce else nonces)
+
+    client = await connect_to_liar(cluster, cluster.admin_id)
+    liar.replace_method("fresh_heads.certify_head", share_certificate)
+    assert len((await client.poll_head()).response.nonces) == 2
+    liar.replace_method("fresh_heads.certify_head", replay_certificate)
+    with pytest.raises(IntegrityError, match="nonce"):
+        await client.poll_head()
+
+
+async def test_late_signer_of_a_bare_majority_is_asked_again(cluster, monkeypatch):
+    async def stall_once(peer, path, body=None):
+        if path == STATEMENTS_PATH and peer == signer_id and not stalled_paths:
+            stalled_paths.append(path)
+            raise StallError("no progress")
+        return await fetch_resource(peer, path, body)
+
+    replica, signer_id, stalled_paths = cluster.replicas[0], cluster.replicas[1].member_id, []
+    fetch_resource = replica.peers.fetch_resource
+    monkeypatch.setattr(replica.peers, "fetch_resource", stall_once)
+    monkeypatch.setattr(replica.peers, "list_reachable_peers", lambda: [signer_id])
+    assert (await replica.certifier.certify(replica.publisher.publication.statement)).cosignatures
+    assert stalled_paths
 
 
 @pytest.mark.parametrize("reuses_certificate", [False, True])

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from tests.support.cluster import Cluster
-from volary.client import failover
+from volary.client import failover, transport
 from volary.client.transport import Request, StallError
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
@@ -15,6 +15,7 @@ from volary.protocol.messages import HOLD_HEADER
 from volary.store.api import interim_responses
 from volary.store.api.fair_queue import FairQueue
 from volary.store.server.replica import Replica
+from volary.store.submit import submission
 
 pytestmark = pytest.mark.integration
 
@@ -78,3 +79,36 @@ async def test_interim_responses_follow_the_header_and_end_with_the_answer(tmp_p
         await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
         with contextlib.closing(writer), pytest.raises(TimeoutError):
             await asyncio.wait_for(reader.read(1), 3 * interim_responses.CHECK_INTERVAL)
+
+
+@pytest.mark.parametrize("is_raced", [True, False])
+async def test_upload_beyond_the_capacity_is_held_while_other_saves_succeed(tmp_path, monkeypatch, is_raced):
+    """Only a raced request asks for interim responses. Any other is refused, like that of an earlier release."""
+
+    async def admit_after_progress():
+        while len(responses) < 3:
+            submissions._saved_count += 1
+            await asyncio.sleep(0.01)
+
+    def record_response(*arguments):
+        assert not uploads._uploads
+        responses.append(send_response(*arguments))
+        return responses[-1]
+
+    responses, send_response = [], interim_responses.InterimResponses.send_response
+    monkeypatch.setattr(interim_responses.InterimResponses, "send_response", record_response)
+    monkeypatch.setattr(submission, "RESPONSE_SECONDS", 0.05)
+    async with Cluster(tmp_path) as cluster:
+        client = await cluster.connect(cluster.trainer_ids[0], timeout=0)
+        await client.poll_head()
+        submissions, uploads = cluster.replicas[0].submissions, cluster.replicas[0].uploads
+        monkeypatch.setattr(submissions._limiter, "has_capacity", lambda: False)
+        monkeypatch.setattr(submissions._limiter, "wait_for_capacity", admit_after_progress)
+        submit = client.submit_update(*cluster.create_update(cluster.trainer_ids[0]))
+        if is_raced:
+            assert (await submit).sequence == 1
+        else:
+            monkeypatch.setattr(transport, "HOLD_HEADER", "Unknown-Header")
+            with pytest.raises(UnavailableError, match="overloaded"):
+                await submit
+        assert responses == ([True] * 3 if is_raced else [False])

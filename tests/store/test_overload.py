@@ -9,7 +9,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from volary.concurrency import cancel_tasks
-from volary.protocol.errors import Reason, RefusalError
 from volary.store.api.fair_queue import QUANTA_PER_ITERATION, FairQueue
 from volary.store.submit import save_limiter
 
@@ -95,7 +94,7 @@ async def test_metered_handler_keeps_its_timeouts_and_result():
     assert await FairQueue(1, 1).run_metered("member", handle_request()) == "response"
 
 
-async def test_slow_saves_lower_the_limit_and_shed_uploads_until_the_queue_drains(monkeypatch):
+async def test_slow_saves_lower_the_limit_and_hold_uploads_until_the_queue_drains(monkeypatch):
     monkeypatch.setattr(save_limiter, "TARGET_SECONDS", 0.01)
     limiter, is_released = save_limiter.SaveLimiter(2**20), asyncio.Event()
     initial_limit, started = limiter.limit, []
@@ -109,12 +108,13 @@ async def test_slow_saves_lower_the_limit_and_shed_uploads_until_the_queue_drain
     await asyncio.sleep(0)
     await asyncio.sleep(0.02)
     assert len(started) == initial_limit
-    with pytest.raises(RefusalError, match=Reason.RATE_LIMITED):
-        limiter.check_capacity()
+    assert not limiter.has_capacity()
+    admissions = [asyncio.create_task(limiter.wait_for_capacity()) for _ in range(100)]
+    assert not (await asyncio.wait(admissions, timeout=0.05))[0]
     await cancel_tasks([tasks.pop(-2)])
     is_released.set()
-    await asyncio.gather(*tasks)
-    limiter.check_capacity()
+    await asyncio.gather(*tasks, *admissions)
+    assert limiter.has_capacity()
     assert limiter.limit < initial_limit
 
 

@@ -51,6 +51,7 @@ from volary.protocol.messages import (
     SubmitQuery,
     UpdateState,
     Witness,
+    combine_nonces,
 )
 from volary.protocol.outcome_tree import compute_outcome_root
 from volary.protocol.roster import Member, Role, Roster, Signed, decode_roster
@@ -659,7 +660,9 @@ class StoreClient:
         else:
             statement = await self._trust.verify_statement(signed, HeadStatement, url)
         if query.nonce:
-            _check_nonce(statement.nonce, query.nonce)
+            _check_nonce(
+                statement.nonce, combine_nonces(response.nonces if query.nonce in response.nonces else [query.nonce])
+            )
         manifest = decode_object(response.manifest, Manifest)
         if compute_hash(response.manifest) != statement.hash or manifest.version != statement.version:
             raise IntegrityError(f"manifest does not match the signed head of version {statement.version}")

@@ -1,5 +1,6 @@
 """JSON bodies and query strings of the HTTP API, version 1. docs/http-api.md lists the endpoints."""
 
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import Annotated
 
@@ -7,7 +8,7 @@ import msgspec
 
 from volary.protocol.chain import Seal
 from volary.protocol.durability import Inventory, VersionCopies
-from volary.protocol.encoding import Count, Hash, PositiveCount
+from volary.protocol.encoding import Count, Hash, PositiveCount, compute_hash
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, StorageStatus, TrainerActivity
@@ -84,7 +85,7 @@ class HeadStatement(Head, frozen=True, tag="Head"):
     rollback_version: int = 0
     """The newest rollback up to this version, or 0."""
     nonce: Nonce = ""
-    """A client's. If it is set, no later version was committed before the client chose it."""
+    """A client's, or `combine_nonces` of several. No later version was committed before the client chose it."""
     outcome_root: str = ""
     """Of this version's `OutcomeTree`. Empty: the statement vouches for no outcome."""
 
@@ -163,6 +164,13 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """With `needs_quorum`, if the head's own version has decided `outcome`."""
     signed_outcome: Signed | None = None
     """With `needs_quorum` and no `outcome_proof`: the `OutcomeStatement` of a final `outcome`, or with a nonce any."""
+    nonces: tuple[Nonce, ...] = ()
+    """Those of all polls that share the certificate of `head`."""
+
+
+def combine_nonces(nonces: Sequence[str]) -> str:
+    """Return a nonce that nobody could have known before each of `nonces` was chosen."""
+    return nonces[0] if len(nonces) == 1 else compute_hash(",".join(nonces).encode())[:32]
 
 
 class Witness(msgspec.Struct, frozen=True):
@@ -205,6 +213,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     """By peer: the median duration of this replica's recent heartbeats."""
     rule_version: int | None = None
     """Of the steps that its release computes. None while it is unreachable."""
+    is_fetching_payloads: bool = False
+    """Its step waits for payloads that it lacks, so another replica should compute the step too."""
 
 
 class Status(msgspec.Struct, frozen=True):

@@ -43,7 +43,7 @@ _STATUS_BY_REASON = {
 logger = logging.getLogger(__name__)
 
 
-def _get_connection(request: web.Request) -> Connection:
+def get_connection(request: web.Request) -> Connection:
     if request.transport is None or request.transport.is_closing():
         raise ConnectionResetError
     return cast(Connection, request.transport.get_protocol())
@@ -82,7 +82,7 @@ class AccessControl:
     record_certificate: Callable[[str, x509.Certificate], None] = lambda member_id, certificate: None
 
     def get_identity(self, request: web.Request) -> Identity:
-        return _get_connection(request).caller or read_identity(get_peer_certificate(request))
+        return get_connection(request).caller or read_identity(get_peer_certificate(request))
 
     def guard_route(self, route: Route) -> web.RouteDef:
         async def handle_if_allowed(request: web.Request) -> web.StreamResponse:
@@ -100,7 +100,7 @@ class AccessControl:
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         is_admitted = False
         try:
-            connection = _get_connection(request)
+            connection = get_connection(request)
             self._check_chain(request)
             caller = connection.caller or await self._authenticate_caller(request, connection)
             if "Transfer-Encoding" in request.headers:

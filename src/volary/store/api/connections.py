@@ -182,6 +182,11 @@ class Connection(asyncio.Protocol):
             if was_blocked:
                 self._enqueue_read()
 
+    def send_interim_response(self) -> bool:
+        """Return whether the client will keep waiting for the current request."""
+        transport = self._tls_transport
+        return transport is not None and self._connections.interim_responses.send_response(transport)
+
     def stop_interim_responses(self) -> None:
         if self._tls_transport is not None:
             self._connections.interim_responses.remove_request(self._tls_transport)

@@ -30,7 +30,8 @@ from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publication, Publisher
 from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.contacts import Contacts
-from volary.store.quorum.certifier import Certifier, retry_if_refuted
+from volary.store.quorum.certifier import Certifier
+from volary.store.quorum.fresh_heads import CertifiedHead, FreshHeads
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
@@ -40,6 +41,7 @@ from volary.store.retention.snapshots import Snapshots
 class HeadApi:
     publisher: Publisher
     certifier: Certifier
+    fresh_heads: FreshHeads
     ledger: Ledger
     pacing: Pacing
     snapshots: Snapshots
@@ -59,11 +61,7 @@ class HeadApi:
         if query.is_starving is not None:  # A command that uses a trainer's certificate never sets it.
             self.contacts.record_trainer(caller.member_id, query.report)
         publication = await self.publisher.wait_for_head(query)
-        if query.needs_quorum:
-            publication, signed_head = await self._certify_head(publication, query)
-        else:
-            certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
-            signed_head = msgspec.structs.replace(publication.signed_head, certificate=certificate)
+        publication, signed_head, nonces = await self._certify_head(publication, query)
         scope = get_attribution_scope(caller.member_id, caller.role)
         outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
         is_trainer_poll = query.needs_quorum and query.is_starving is not None
@@ -90,6 +88,7 @@ class HeadApi:
             outcome=outcome,
             outcome_proof=outcome_proof,
             signed_outcome=signed_outcome,
+            nonces=nonces,
         )
         return create_json_response(response)
 
@@ -101,19 +100,16 @@ class HeadApi:
             return self.outcomes.get_cached_outcome(update_id)
         return publication.outcomes.find_outcome(update_id)
 
-    async def _certify_head(self, publication: Publication, query: HeadQuery) -> tuple[Publication, Signed]:
-        """With a nonce, the result is a later publication if a version commits meanwhile."""
-        if not query.nonce:
-            if compute_hash(publication.signed_head.body) == query.cached_head:
-                return publication, msgspec.structs.replace(publication.signed_head, certificate=b"", signature=b"")
-            return publication, await self.certifier.certify_once(publication.statement)
-        publications = [publication]
-
-        async def certify_newest_head() -> tuple[Publication, Signed]:
-            newest = publications.pop() if publications else await self.publisher.wait_for_head(HeadQuery())
-            return newest, await self.certifier.certify(msgspec.structs.replace(newest.statement, nonce=query.nonce))
-
-        return await retry_if_refuted(certify_newest_head)
+    async def _certify_head(self, publication: Publication, query: HeadQuery) -> CertifiedHead:
+        signed = publication.signed_head
+        if not query.needs_quorum:
+            certificate = _omit_if_cached(signed.certificate, query.cached_certificate)
+            return CertifiedHead(publication, msgspec.structs.replace(signed, certificate=certificate))
+        if query.nonce:
+            return await self.fresh_heads.certify_head(publication, query.nonce)
+        if compute_hash(signed.body) == query.cached_head:
+            return CertifiedHead(publication, msgspec.structs.replace(signed, certificate=b"", signature=b""))
+        return CertifiedHead(publication, await self.certifier.certify_once(publication.statement))
 
     async def _certify_outcome(self, update_id: str, scope: AttributionScope, nonce: str) -> Signed | None:
         """Without a `nonce`, a failure must not hide the head. The client's next poll asks again."""

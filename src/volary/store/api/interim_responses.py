@@ -48,6 +48,16 @@ class InterimResponses:
             self._backlog_time = now
         if now - self._backlog_time < _MAX_BACKLOG_AGE_SECONDS and self._should_keep_clients():
             for transport, due_time in self._due_times.items():
-                if due_time <= now and not transport.is_closing() and not transport.get_write_buffer_size():
-                    transport.write(_RESPONSE)
-                    self._due_times[transport] = now + INTERVAL_SECONDS
+                if due_time <= now:
+                    self._write_response(transport)
+
+    def send_response(self, transport: asyncio.Transport) -> bool:
+        """For a request that waits elsewhere than in the backlog. Return whether its client will keep waiting."""
+        if is_kept := transport in self._due_times and self._should_keep_clients():
+            self._write_response(transport)
+        return is_kept
+
+    def _write_response(self, transport: asyncio.Transport) -> None:
+        if not transport.is_closing() and not transport.get_write_buffer_size():
+            transport.write(_RESPONSE)
+            self._due_times[transport] = time.monotonic() + INTERVAL_SECONDS

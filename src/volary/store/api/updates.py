@@ -18,7 +18,7 @@ from volary.protocol.messages import (
 )
 from volary.protocol.roster import Role, Signature
 from volary.protocol.update import UpdateHeader
-from volary.store.api.access import get_peer_certificate
+from volary.store.api.access import get_connection, get_peer_certificate
 from volary.store.api.certificates import certify_outcome
 from volary.store.api.messages import (
     UpdatePath,
@@ -103,7 +103,9 @@ class UpdateApi:
         except IntegrityError as error:
             raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
         try:
-            acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload, signature)
+            acknowledgement = await self.submissions.submit_update(
+                update_id, header, query, receive_payload, signature, get_connection(request).send_interim_response
+            )
         except RefusalError as error:
             # A client waits at a busy replica, which is right only if the others are no faster.
             if error.reason is Reason.RATE_LIMITED and self.is_slow():

@@ -4,6 +4,7 @@ Invariant: a replica commits only a version that its own step process computed f
 the manifest, record and delta are on a majority. If the roster requires it, a quorum has computed it too.
 """
 
+import asyncio
 import contextlib
 import logging
 import secrets
@@ -15,7 +16,7 @@ import msgspec
 from volary.aggregation.registry import RULE_VERSION
 from volary.aggregation.step import StepResult
 from volary.aggregator.recomputation import list_entries
-from volary.concurrency import Batcher, Notifier, map_concurrently
+from volary.concurrency import Batcher, Notifier, cancel_tasks, map_concurrently
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal, VersionRecord
@@ -81,6 +82,7 @@ class Committer:
         self._steps = Batcher(self._compute_batch, concurrency=1, max_batch_size=2**31)
         self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
+        self.is_fetching_payloads = False
 
     async def seal_buffer(self, must_reject_revoked: bool = False) -> SealedBuffer | None:
         """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full.
@@ -139,8 +141,12 @@ class Committer:
     async def _commit_result(self, buffer: SealedBuffer, result: StepResult, step_seconds: float) -> None:
         seal, blobs = buffer.seal, _list_blobs(result)
         manifest_hash = blobs[-1].name
-        certificate = await self._certify_step(seal, manifest_hash)
-        await map_concurrently(self._blobs.store_on_majority, blobs, len(blobs))
+        replication = asyncio.create_task(map_concurrently(self._blobs.store_on_majority, blobs, len(blobs)))
+        try:
+            certificate = await self._certify_step(seal, manifest_hash)
+            await replication
+        finally:
+            await cancel_tasks([replication])
         if await self._ledger.commit_version(seal, manifest_hash, certificate):
             fields = {"version": seal.version, "hash": manifest_hash, "update_count": len(buffer.entries)}
             logger.info("committed", extra={**fields, "step_seconds": step_seconds, "seal_time": seal.time})
@@ -165,7 +171,7 @@ class Committer:
             is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and await self._sharded_step.is_preferred(
                 buffer, update_ids
             )
-            if missing_ids := await self._repair.fetch_payloads(update_ids, needs_local_copy=not is_sharded):
+            if missing_ids := await self._fetch_payloads(update_ids, needs_local_copy=not is_sharded):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
                 return
             start_time = time.monotonic()
@@ -188,6 +194,13 @@ class Committer:
                 else:
                     await self._restore_input(buffer, kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
+
+    async def _fetch_payloads(self, update_ids: Sequence[str], needs_local_copy: bool) -> list[str]:
+        self.is_fetching_payloads = True
+        try:
+            return await self._repair.fetch_payloads(update_ids, needs_local_copy)
+        finally:
+            self.is_fetching_payloads = False
 
     async def _run_sharded_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse:
         try:

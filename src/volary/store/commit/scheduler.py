@@ -71,5 +71,6 @@ class CommitScheduler:
 
     def _get_rank(self) -> int:
         replicas = self._list_health()
-        ranking = rank_replicas(replicas, self._ledger.view.head.version + 1)
+        late_ids = {health.member_id for health in replicas[1:] if health.is_fetching_payloads}
+        ranking = [name for name in rank_replicas(replicas, self._ledger.view.head.version + 1) if name not in late_ids]
         return ranking.index(own_id) if (own_id := replicas[0].member_id) in ranking else len(ranking)

@@ -4,11 +4,12 @@ Invariant: every signature in a returned certificate is verified, so a faulty si
 """
 
 import asyncio
-import contextlib
 import functools
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
+from volary.client.transport import StallError
 from volary.concurrency import REQUEST_STAGGER_SECONDS, RETRYABLE_ERRORS, Batcher, cancel_tasks, retrieve_exception
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.encoding import decode_object, encode_object
@@ -109,15 +110,21 @@ class Certifier:
         unsigned = Signed(encode_object(statement), b"", b"", self._chain_id)
         signatures: list[Signature] = []
         verdicts: dict[str, Verdict] = {}
-        tasks = {
-            asyncio.create_task(self._ask_signer(member_id, type(statement), unsigned.body, timeout)): member_id
-            for member_id in self._select_signers(quorum)
-        }
+        request = type(statement), unsigned.body
+        backoffs: defaultdict[str, Backoff] = defaultdict(lambda: Backoff(timeout, max_delay=_MAX_RETRY_DELAY_SECONDS))
+        tasks = {self._ask_signer(member_id, *request): member_id for member_id in self._select_signers(quorum)}
+
+        async def ask_again(member_id: str) -> Signature | Verdict:
+            await backoffs[member_id].wait()
+            return await self._ask_signer(member_id, *request)
+
         try:
             while tasks and (waits_for_all or len(signatures) + len(tasks) >= quorum.threshold):
                 for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
                     member_id, answer = tasks.pop(task), task.result()
-                    if isinstance(answer, Verdict):
+                    if answer is Verdict.PENDING and not backoffs[member_id].is_expired:
+                        tasks[asyncio.create_task(ask_again(member_id))] = member_id
+                    elif isinstance(answer, Verdict):
                         verdicts[member_id] = answer
                     elif self._verifier.find_quorum_signer(unsigned, answer, quorum) == member_id:
                         signatures.append(answer)
@@ -135,9 +142,7 @@ class Certifier:
         reachable_ids = quorum.fingerprints.keys() & {self._member_id, *self._peers.list_reachable_peers()}
         return reachable_ids if len(reachable_ids) >= quorum.threshold else quorum.fingerprints
 
-    async def _ask_signer(
-        self, member_id: str, statement_type: type, body: bytes, timeout: float
-    ) -> Signature | Verdict:
+    def _ask_signer(self, member_id: str, statement_type: type, body: bytes) -> asyncio.Future[Signature | Verdict]:
         # Each type has its own queue, so that a step or a model, which takes seconds, delays no acknowledgement.
         if (key := (member_id, statement_type)) not in self._queues:
             send_batch = functools.partial(self._send_batch, member_id)
@@ -147,21 +152,22 @@ class Certifier:
                 max_batch_size=MAX_BATCH_SIZE,
                 stagger_seconds=REQUEST_STAGGER_SECONDS,
             )
-        backoff = Backoff(timeout, max_delay=_MAX_RETRY_DELAY_SECONDS)
-        while (answer := await self._queues[key].enqueue(body)) is Verdict.PENDING and not backoff.is_expired:
-            await backoff.wait()
-        return answer
+        return self._queues[key].enqueue(body)
 
     async def _send_batch(self, member_id: str, bodies: list[bytes]) -> list[Signature | Verdict]:
-        with contextlib.suppress(*RETRYABLE_ERRORS, IntegrityError):
+        try:
             if member_id == self._member_id:
                 response = await self._answer_locally(bodies)
             else:
                 data = await self._peers.fetch_resource(member_id, STATEMENTS_PATH, encode_object(bodies))
                 response = decode_object(data or b"", Answers)
-            if len(response.answers) == len(bodies):
-                return [
-                    answer if isinstance(answer, Verdict) else Signature(response.certificate, answer)
-                    for answer in response.answers
-                ]
-        return [Verdict.UNKNOWN] * len(bodies)
+        except (*RETRYABLE_ERRORS, IntegrityError) as error:
+            # With exactly a majority left, no other signer can replace one that is only late.
+            is_late = isinstance(error, StallError) and member_id in self._peers.list_reachable_peers()
+            return [Verdict.PENDING if is_late else Verdict.UNKNOWN] * len(bodies)
+        if len(response.answers) != len(bodies):
+            return [Verdict.UNKNOWN] * len(bodies)
+        return [
+            answer if isinstance(answer, Verdict) else Signature(response.certificate, answer)
+            for answer in response.answers
+        ]

@@ -83,6 +83,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             contacts=replica.contacts,
         ),
         HeadApi(
+            fresh_heads=replica.fresh_heads,
             publisher=replica.publisher,
             certifier=replica.certifier,
             ledger=replica.ledger,

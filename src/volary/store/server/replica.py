@@ -41,6 +41,7 @@ from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.confirmation import Confirmations
+from volary.store.quorum.fresh_heads import FreshHeads
 from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
@@ -164,6 +165,7 @@ class Replica:
         )
         self.pacing = Pacing(ledger)
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
+        self.fresh_heads = FreshHeads(self.publisher, self.certifier)
         self.snapshots = Snapshots(
             config.data_directory / "snapshots", layout, chain, blobs, self.peers, self._is_snapshot_refuted
         )
@@ -255,7 +257,7 @@ class Replica:
         await self.ledger_copier.copy_ledger()
         services = self.submissions, self.committer, self.evaluations, self.certifier, self.confirmations.model_hashes
         transports = self.storage, self.peers, self._metadata
-        for part in (*services, self.segments, self.chain, self.ledger, self.blobs, *transports):
+        for part in (self.fresh_heads, *services, self.segments, self.chain, self.ledger, self.blobs, *transports):
             await part.close()
         self.blobs.directory.packs.close()
 
@@ -326,6 +328,7 @@ class Replica:
             heartbeat_seconds=self.peers.get_heartbeat_seconds(),
             etcd_error=self.supervisor.wait_reason if self.supervisor else None,
             rule_version=RULE_VERSION,
+            is_fetching_payloads=self.committer.is_fetching_payloads,
         )
 
     def list_replica_health(self) -> list[ReplicaHealth]:

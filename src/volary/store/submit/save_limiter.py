@@ -1,4 +1,4 @@
-"""Limits the payloads that are replicated at one time, and refuses further uploads while they would queue for long.
+"""Limits the payloads that are replicated at one time, and leaves further uploads unread while those queue for long.
 
 Without the limit, overload makes every write time out. It follows the observed duration, since the right value
 depends on the round trip time and on the CPU, disk and bandwidth that are available (journal/overload.md).
@@ -6,10 +6,9 @@ depends on the round trip time and on the CPU, disk and bandwidth that are avail
 
 import asyncio
 import contextlib
+import itertools
 from collections import deque
 from collections.abc import AsyncIterator
-
-from volary.protocol.errors import Reason, RefusalError
 
 TARGET_SECONDS = 1.0
 """For a replication, and for the wait before it."""
@@ -18,6 +17,8 @@ _MIN_LIMIT = 2
 _MAX_LIMIT = 512
 _LIMIT_STEP = 0.5
 """Per payload, so one round of slow replications halves the limit."""
+_ADMISSIONS_PER_SAVE = 2
+"""Admitting all held uploads at once would take the link from the replication that they wait for."""
 
 
 class SaveLimiter:
@@ -26,11 +27,28 @@ class SaveLimiter:
         self.limit: float = max(_MIN_LIMIT, self._max_limit / 2)
         self._active_count = 0
         self._waiters: deque[tuple[float, asyncio.Future[None]]] = deque()
+        self._held_uploads: dict[asyncio.Future[None], None] = {}
+        """In order of arrival."""
 
-    def check_capacity(self) -> None:
-        if self._waiters and (delay := asyncio.get_running_loop().time() - self._waiters[0][0]) > TARGET_SECONDS:
-            message = f"the replica is overloaded: {len(self._waiters)} updates have waited up to {delay:.1f} s"
-            raise RefusalError(Reason.RATE_LIMITED, message)
+    def has_capacity(self) -> bool:
+        return not self._held_uploads and not self._has_backlog()
+
+    async def wait_for_capacity(self) -> None:
+        admission = asyncio.get_running_loop().create_future()
+        self._held_uploads[admission] = None
+        try:
+            while not (await asyncio.wait([admission], timeout=TARGET_SECONDS))[0]:
+                self._admit_uploads(0 if self._waiters else 1)  # The admitted uploads may never arrive.
+        finally:
+            self._held_uploads.pop(admission, None)
+
+    def _has_backlog(self) -> bool:
+        return bool(self._waiters) and asyncio.get_running_loop().time() - self._waiters[0][0] > TARGET_SECONDS
+
+    def _admit_uploads(self, count: int) -> None:
+        for admission in list(itertools.islice(self._held_uploads, count)):
+            del self._held_uploads[admission]
+            admission.set_result(None)
 
     @contextlib.asynccontextmanager
     async def reserve_slot(self) -> AsyncIterator[None]:
@@ -49,6 +67,7 @@ class SaveLimiter:
                 self.limit = max(_MIN_LIMIT, min(self.limit + step, self._max_limit))
             self._active_count -= not slot.cancelled()
             self._grant_slots()
+            self._admit_uploads(0 if self._has_backlog() else _ADMISSIONS_PER_SAVE)
 
     def _grant_slots(self) -> None:
         while self._waiters and self._active_count < self.limit:

@@ -62,10 +62,12 @@ class Submissions:
         query: SubmitQuery,
         receive_payload: Callable[[], Awaitable[bytes | None]],
         signature: Signature | None = None,
+        send_interim_response: Callable[[], bool] = bool,
     ) -> Acknowledgement:
         """`receive_payload` is called only if the update is admitted and this replica needs its bytes.
 
         It returns None if the storage nodes hold them durably. The caller has verified `signature`.
+        `send_interim_response` returns whether the client will keep waiting. One that will not is asked to come back.
         """
         if compute_update_id(header) != update_id:
             raise RefusalError(Reason.ID_MISMATCH, f"{update_id} is not the ID of this update of {header.trainer}")
@@ -74,13 +76,19 @@ class Submissions:
             raise RefusalError(Reason.PAYLOAD_TOO_LARGE, message)
         self._ledger.view.check_writable()
         task = self._find_save(update_id, header.trainer)
-        if task is None:
-            self._limiter.check_capacity()
+        if task is None and not self._limiter.has_capacity():
+            admission = asyncio.create_task(self._limiter.wait_for_capacity())
+            try:
+                await self._wait_for_task(admission, send_interim_response, "the replica is overloaded")
+            finally:
+                admission.cancel()
+            task = self._find_save(update_id, header.trainer)
         if task is None and await self._needs_payload(update_id, header, is_retry=query.offset > 0):
             upload = _Upload(await receive_payload(), signature)
             task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, upload)
         if task is not None:
-            await self._wait_for_save(update_id, header, task)
+            await self._wait_for_task(task, send_interim_response, f"update {update_id} is received and queued")
+            await self._confirm_result(update_id, header, task)
         logger.info("acknowledged", extra={"update_id": update_id, "trainer": header.trainer})
         epoch = self._ledger.view.control.epoch
         return Acknowledgement(epoch, update_id, header.trainer, header.sequence, header.base_version)
@@ -104,15 +112,15 @@ class Submissions:
         self._saves[header.trainer] = (update_id, task)
         return task
 
-    async def _wait_for_save(self, update_id: str, header: UpdateHeader, task: asyncio.Task[None]) -> None:
-        """Ask the client to come back only while other saves succeed; otherwise it should fail over."""
-        while True:
+    async def _wait_for_task(
+        self, task: asyncio.Task[None], send_interim_response: Callable[[], bool], cause: str
+    ) -> None:
+        """Keep the client only while other saves succeed; otherwise it should fail over."""
+        while not task.done():
             saved_count = self._saved_count
             await asyncio.wait([task], timeout=RESPONSE_SECONDS)
-            if task.done():
-                return await self._confirm_result(update_id, header, task)
-            if self._saved_count > saved_count:
-                raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
+            if not task.done() and self._saved_count > saved_count and not send_interim_response():
+                raise RefusalError(Reason.RATE_LIMITED, f"{cause}; ask again")
 
     async def _confirm_result(self, update_id: str, header: UpdateHeader, task: asyncio.Task[None]) -> None:
         """`task` may have decided before this request began, under a roster that was replaced since."""
