@@ -17,7 +17,7 @@ def tune_collector(_server: object) -> None:
     """Call it once a server has started."""
     gc.freeze()
     # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
-    gc.set_threshold(10_000, 5, 5)
+    gc.set_threshold(50_000, 5, 5)
 
 
 def _handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

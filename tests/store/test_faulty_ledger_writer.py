@@ -83,10 +83,16 @@ async def test_forged_updates_are_not_merged(cluster, liar, monkeypatch, signer)
     assert {(outcome.state, outcome.reason) for outcome in outcomes} == {(UpdateState.REJECTED, "payload_unavailable")}
 
 
-async def test_wrong_step_result_gets_no_certificate(cluster, liar):
-    run_step, errors = liar.replica.step_process.run_step, []
+async def test_wrong_step_result_gets_no_certificate(cluster, liar, monkeypatch):
+    run_step, errors, has_liar_started = liar.replica.step_process.run_step, [], asyncio.Event()
+
+    async def run_after_liar(run_honest_step, buffer):
+        await has_liar_started.wait()
+        return await run_honest_step(buffer)
 
     async def run_wrong_step(buffer):
+        if buffer.seal.version == 2:
+            has_liar_started.set()
         result = (response := await run_step(buffer)).result
         manifest = encode_object(replace(decode_object(result.manifest, Manifest), lookahead=1000.0))
         return replace(response, result=dataclasses.replace(result, manifest=manifest))
@@ -95,6 +101,8 @@ async def test_wrong_step_result_gets_no_certificate(cluster, liar):
         errors.append(manifest_hash)
         raise UnavailableError("the test keeps this commit out of the ledger")
 
+    for process in (replica.step_process for replica in cluster.replicas.values() if replica is not liar.replica):
+        monkeypatch.setattr(process, "run_step", functools.partial(run_after_liar, process.run_step))
     liar.replace_method("step_process.run_step", run_wrong_step)
     liar.replace_method("ledger.commit_version", refuse_commit)
     liar.replace_method("scheduler._get_rank", lambda: 0)

@@ -21,7 +21,7 @@ from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.evaluation import EvaluationStatus, VersionQuality
 from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState, Witness
-from volary.protocol.outcome_tree import OutcomeTree, create_outcome_table
+from volary.protocol.outcome_tree import OutcomeTree
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
 from volary.protocol.update import compute_update_id
 from volary.store.quorum.verdicts import STATEMENTS_PATH, Answers, Verdict
@@ -191,7 +191,7 @@ async def test_update_without_a_stored_payload_is_not_acknowledged(cluster, liar
 
 
 @pytest.mark.parametrize("lie", ["merged", "weight", "pending", "unknown"])
-async def test_false_outcome_is_not_accepted(cluster, liar, lie):
+async def test_false_outcome_is_not_accepted(cluster, liar, lie, monkeypatch):
     trainer = cluster.trainer_ids[0]
     update_id = "1" * 64 if lie == "merged" else compute_update_id(cluster.create_update(trainer)[0])
     outcome = {
@@ -201,7 +201,7 @@ async def test_false_outcome_is_not_accepted(cluster, liar, lie):
         "unknown": Outcome(update_id, UpdateState.UNKNOWN),
     }[lie]
     liar.replace_method("outcomes.find_outcome", return_value(outcome))
-    liar.replace_method("outcomes.get_cached_outcome", lambda _: outcome)
+    monkeypatch.setattr(liar.replica.publisher.publication.outcomes, "find_outcome", lambda _: outcome)
     client = await connect_to_liar(cluster, trainer)
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
         await client.get_outcome(update_id)
@@ -239,7 +239,6 @@ async def test_outcome_from_a_forged_tree_is_not_accepted(cluster, liar, forges_
     statement = replace(true.statement, outcome_root=tree.root) if forges_root else true.statement
     forged = dataclasses.replace(true, statement=statement, outcomes=tree)
     liar.replace_method("publisher.wait_for_head", return_value(forged))
-    liar.replace_method("outcomes.get_cached_outcome", create_outcome_table(1, record).get)
     error_type, message = (UnavailableError, TOO_FEW_SIGNATURES) if forges_root else (IntegrityError, "not in version")
     with pytest.raises(error_type, match=message):
         await (await connect_to_liar(cluster, trainer)).poll_head(update_id=update_id)

@@ -111,8 +111,8 @@ async def test_retry_does_not_inherit_a_refusal_from_before_it_began(tmp_path, m
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(1)
         submissions, trainer = cluster.replicas[0].submissions, cluster.trainer_ids[3]
-        save_update, wait_for_save = submissions._save_update, submissions._wait_for_save
-        refused, waiting_ids = asyncio.Event(), []
+        save_update, wait_for_task = submissions._save_update, submissions._wait_for_task
+        refused, awaited_tasks = asyncio.Event(), []
 
         async def refuse_and_pause(*arguments):
             monkeypatch.setattr(submissions, "_save_update", save_update)
@@ -122,14 +122,14 @@ async def test_retry_does_not_inherit_a_refusal_from_before_it_began(tmp_path, m
             finally:
                 await set_max_staleness(cluster, 1)
                 refused.set()
-                await wait_until(lambda: len(waiting_ids) >= 2)
+                await wait_until(lambda: len(awaited_tasks) >= 2)
 
-        async def record_waiter(update_id, *arguments):
-            waiting_ids.append(update_id)
-            await wait_for_save(update_id, *arguments)
+        async def record_waiter(task, *arguments):
+            awaited_tasks.append(task)
+            await wait_for_task(task, *arguments)
 
         monkeypatch.setattr(submissions, "_save_update", refuse_and_pause)
-        monkeypatch.setattr(submissions, "_wait_for_save", record_waiter)
+        monkeypatch.setattr(submissions, "_wait_for_task", record_waiter)
         client, update = await cluster.connect(trainer), cluster.create_update(trainer)
         first_request = asyncio.create_task(client.submit_update(*update))
         await refused.wait()

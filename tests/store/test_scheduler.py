@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from volary.aggregation.registry import RULE_VERSION
+from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit import scheduler
 from volary.store.ledger.view import Control
@@ -46,3 +47,27 @@ async def test_rule_version_rises_once_a_majority_is_upgraded(
     ledger, committer = AsyncMock(view=view), AsyncMock()
     await scheduler.CommitScheduler(ledger, committer, lambda: replicas).advance_chain()
     assert (ledger.replace_rule_version if is_sealed else committer.seal_buffer).called == is_write_expected
+
+
+@pytest.mark.parametrize("is_fetching", [False, True])
+async def test_spare_signer_starts_at_once_if_a_signer_lacks_payloads(monkeypatch, is_fetching):
+    monkeypatch.setattr(scheduler, "SPARE_SIGNER_DELAY_SECONDS", 600)
+    monkeypatch.setattr(scheduler, "STEP_STAGGER_SECONDS", 600)
+    names = rank_candidates([f"store{index}" for index in range(5)], "8")
+    replicas = [
+        ReplicaHealth(
+            name, "", "ready", rule_version=RULE_VERSION, is_fetching_payloads=is_fetching and name == names[1]
+        )
+        for name in (names[3], *names[:3], names[4])
+    ]
+    view = SimpleNamespace(
+        head=SimpleNamespace(version=7),
+        seal=SimpleNamespace(rule_version=RULE_VERSION),
+        roster=SimpleNamespace(requires_certificates=True),
+        max_rule_version=RULE_VERSION,
+        control=Control(),
+        is_sealed=True,
+        can_seal=lambda: False,
+    )
+    await scheduler.CommitScheduler(AsyncMock(view=view), committer := AsyncMock(), lambda: replicas).advance_chain()
+    assert committer.compute_sealed_buffer.called == is_fetching

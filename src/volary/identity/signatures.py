@@ -1,10 +1,13 @@
 """Signed objects: ECDSA with SHA-256 over the canonical bytes.
 
 Invariant: a signature holds for one chain only, although a model and its successors share their certificates.
+
+A replica signs a batch of bodies once, over their Merkle root. The path of each body then follows the DER signature.
 """
 
 import contextlib
 import functools
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,6 +30,7 @@ from volary.identity.certificates import (
 from volary.identity.pem import load_certificate, load_private_key
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.merkle import NODE_SIZE, MerkleTree, compute_root
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Epoch, Role, Signature, Signed
 from volary.protocol.update import UpdateStatement
@@ -36,6 +40,10 @@ T = TypeVar("T")
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 _CERTIFICATE_CACHE_SIZE = 16_384
 """A replica verifies the updates of every trainer."""
+_BATCH_CACHE_SIZE = 256
+_MAX_PATH_SIZE = 16 * NODE_SIZE
+_BATCH_PREFIX = b"\xff"
+"""No body and no result of `_bind_to_chain` starts with it."""
 
 
 class SignatureError(IntegrityError):
@@ -83,6 +91,14 @@ class Signer:
         """Return this member's signature for a `Signed` with `body`."""
         return self._private_key.sign(_bind_to_chain(body, self.chain_id), _ALGORITHM)
 
+    def sign_bodies(self, bodies: Sequence[bytes]) -> list[bytes]:
+        """Like `sign_body` for each, at the cost of one signature here and of one check at each `Verifier`."""
+        if len(bodies) <= 1:
+            return list(map(self.sign_body, bodies))
+        tree = MerkleTree(_bind_to_chain(body, self.chain_id) for body in bodies)
+        signature = self._private_key.sign(_BATCH_PREFIX + tree.root, _ALGORITHM)
+        return [b"".join([signature, *tree.list_siblings(index)]) for index in range(len(bodies))]
+
 
 class Verifier:
     """Checks issuer, role and signature. Expiry and revocation are ignored, so that old signatures stay verifiable."""
@@ -94,6 +110,9 @@ class Verifier:
         self._authority_key = authority_certificate.public_key()
         self._check_certificate = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(
             functools.partial(_check_certificate, authority_certificate)
+        )
+        self._check_batch_signature = functools.lru_cache(_BATCH_CACHE_SIZE)(
+            functools.partial(_check_signature, self._check_certificate)
         )
 
     def verify(self, signed: Signed, body_type: type[T], role: Role) -> tuple[T, Identity]:
@@ -151,12 +170,28 @@ class Verifier:
     def verify_signature(self, signed: Signed, signature: Signature, role: Role) -> Identity:
         """Return the signer if `signature` covers the body and `chain_id` of `signed`, or raise IntegrityError."""
         identity = self.verify_certificate(signature.certificate, role)
-        _, public_key = self._check_certificate(signature.certificate)
-        try:
-            public_key.verify(signature.signature, _bind_to_chain(signed.body, signed.chain_id), _ALGORITHM)
-        except InvalidSignature as error:
-            raise SignatureError(f"invalid signature of {identity.member_id}") from error
+        data, message = signature.signature, _bind_to_chain(signed.body, signed.chain_id)
+        der_size = 2 + sum(data[1:2])
+        if role is Role.REPLICA and der_size < len(data) <= der_size + _MAX_PATH_SIZE:
+            siblings = (data[start : start + NODE_SIZE] for start in range(der_size, len(data), NODE_SIZE))
+            message = _BATCH_PREFIX + compute_root(message, siblings)
+            self._check_batch_signature(signature.certificate, data[:der_size], message)
+        else:
+            _check_signature(self._check_certificate, signature.certificate, data, message)
         return identity
+
+
+def _check_signature(
+    check_certificate: Callable[[bytes], tuple[Identity, PublicKey]],
+    certificate: bytes,
+    signature: bytes,
+    message: bytes,
+) -> None:
+    identity, public_key = check_certificate(certificate)
+    try:
+        public_key.verify(signature, message, _ALGORITHM)
+    except InvalidSignature as error:
+        raise SignatureError(f"invalid signature of {identity.member_id}") from error
 
 
 def _describe_chain(chain_id: str) -> str:

@@ -19,8 +19,6 @@ USABLE_LINK_RATE = 110_000_000
 """In bytes per second, of a 1 Gbps link. The rest is for packet headers, polls and etcd, and keeps its queue short."""
 MIN_RATE = 40_000_000
 
-_REPLICATION_HEADROOM = 3
-"""Pushes come in bursts, and downloads that slowed them would take their share in turn (journal/control-path.md)."""
 _SLICE_SIZE = 64 * 1024
 _BURST_SECONDS = 0.05
 _SLICES_PER_ITERATION = 32
@@ -40,9 +38,7 @@ class DownloadPacer:
         self._total_count = 0
 
     def _get_rate(self) -> float:
-        return self._fixed_rate or max(
-            MIN_RATE, USABLE_LINK_RATE - _REPLICATION_HEADROOM * self._get_replication_rate()
-        )
+        return self._fixed_rate or max(MIN_RATE, USABLE_LINK_RATE - self._get_replication_rate())
 
     async def send_blob(
         self, request: web.Request, member_id: str, read_data: Callable[[], Awaitable[bytes]]

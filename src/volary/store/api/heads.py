@@ -26,12 +26,12 @@ from volary.store.api.messages import (
 )
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes
+from volary.store.commit.fresh_heads import CertifiedHead, FreshHeads
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publication, Publisher
 from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.contacts import Contacts
 from volary.store.quorum.certifier import Certifier
-from volary.store.quorum.fresh_heads import CertifiedHead, FreshHeads
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
@@ -63,7 +63,7 @@ class HeadApi:
         publication = await self.publisher.wait_for_head(query)
         publication, signed_head, nonces = await self._certify_head(publication, query)
         scope = get_attribution_scope(caller.member_id, caller.role)
-        outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
+        outcome = scope.redact_outcome(self._find_outcome(query.update_id, publication)) if query.update_id else None
         is_trainer_poll = query.needs_quorum and query.is_starving is not None
         if outcome is None and is_trainer_poll and publication.head.version > query.after:
             outcome = self._find_latest_outcome(caller.member_id, publication)
@@ -92,13 +92,20 @@ class HeadApi:
         )
         return create_json_response(response)
 
+    def _find_outcome(self, update_id: str, publication: Publication) -> Outcome:
+        """The usual answers need no query of the index."""
+        return (
+            publication.outcomes.find_outcome(update_id)
+            or self.outcomes.find_pending_outcome(update_id)
+            or self.outcomes.get_cached_outcome(update_id)
+        )
+
     def _find_latest_outcome(self, trainer: str, publication: Publication) -> Outcome | None:
         """The update may have been submitted while the poll waited. Its trainer would otherwise ask a quorum."""
         if (entry := self.ledger.view.inbox.get(trainer)) is None:
             return None
-        if (update_id := entry.update.update_id) in self.ledger.view.pending:
-            return self.outcomes.get_cached_outcome(update_id)
-        return publication.outcomes.find_outcome(update_id)
+        update_id = entry.update.update_id
+        return publication.outcomes.find_outcome(update_id) or self.outcomes.find_pending_outcome(update_id)
 
     async def _certify_head(self, publication: Publication, query: HeadQuery) -> CertifiedHead:
         signed = publication.signed_head

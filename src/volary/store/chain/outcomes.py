@@ -17,6 +17,11 @@ class Outcomes:
         """Answer from what this replica has seen. `unknown` and `pending` may be out of date, or `unknown` archived."""
         return self._describe(update_id, self._ledger.view.pending.get(update_id))
 
+    def find_pending_outcome(self, update_id: str) -> Outcome | None:
+        """A hint from the inbox alone, to which a faulty replica can add an update that has an outcome."""
+        entry = self._ledger.view.pending.get(update_id)
+        return None if entry is None else self._describe_pending(entry)
+
     async def find_outcome(self, update_id: str, min_version: int = 0) -> Outcome:
         """Answer as of a moment during the call. An archived outcome before `min_version` may be `unknown`."""
         if outcome := self._chain.get_outcome(update_id):
@@ -46,7 +51,8 @@ class Outcomes:
     def _describe(self, update_id: str, entry: InboxEntry | None) -> Outcome:
         if outcome := self._chain.get_outcome(update_id):
             return outcome
-        if entry is None:
-            return Outcome(update_id, UpdateState.UNKNOWN)
-        is_missing = update_id in self.missing_since
-        return Outcome(update_id, UpdateState.PENDING, entry.update.trainer, is_payload_missing=is_missing)
+        return Outcome(update_id, UpdateState.UNKNOWN) if entry is None else self._describe_pending(entry)
+
+    def _describe_pending(self, entry: InboxEntry) -> Outcome:
+        is_missing = entry.update.update_id in self.missing_since
+        return Outcome(entry.update.update_id, UpdateState.PENDING, entry.update.trainer, is_payload_missing=is_missing)

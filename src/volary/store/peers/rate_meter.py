@@ -3,7 +3,8 @@
 import math
 import time
 
-_TIME_CONSTANT_SECONDS = 1.0
+_TIME_CONSTANT_SECONDS = 0.1
+"""About the duration of one update's pushes, so that downloads yield the link while those need it."""
 
 
 class RateMeter:

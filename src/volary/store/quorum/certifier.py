@@ -4,6 +4,7 @@ Invariant: every signature in a returned certificate is verified, so a faulty si
 """
 
 import asyncio
+import contextlib
 import functools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -42,6 +43,8 @@ class RefutedError(UnavailableError):
 
 async def retry_if_refuted(certify_current_state: Callable[[], Awaitable[T]]) -> T:
     """Repeat an operation that reads the state and then certifies it, since a write may land in between."""
+    with contextlib.suppress(RefutedError):  # Under load, the first attempt alone can outlast the timeout.
+        return await certify_current_state()
     return await retry_operation(
         certify_current_state,
         _REFUTATION_TIMEOUT_SECONDS,

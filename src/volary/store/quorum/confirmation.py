@@ -93,9 +93,12 @@ class Confirmations:
             verdicts = await asyncio.gather(*map(self._wait_for_verdict, statements))
         else:
             verdicts = [await self._check_statement(statement) for statement in statements]
+        confirmed_bodies = [
+            body for body, verdict in zip(bodies, verdicts, strict=True) if verdict is Verdict.CONFIRMED
+        ]
+        signatures = iter(self.signer.sign_bodies(confirmed_bodies))
         answers: list[bytes | Verdict] = [
-            self.signer.sign_body(body) if verdict is Verdict.CONFIRMED else verdict
-            for body, verdict in zip(bodies, verdicts, strict=True)
+            next(signatures) if verdict is Verdict.CONFIRMED else verdict for verdict in verdicts
         ]
         return Answers(self.signer.certificate, answers)
 

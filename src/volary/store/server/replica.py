@@ -20,6 +20,7 @@ from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
+from volary.store.commit.fresh_heads import FreshHeads
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
 from volary.store.commit.roster_changes import RosterChanges
@@ -41,7 +42,6 @@ from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.confirmation import Confirmations
-from volary.store.quorum.fresh_heads import FreshHeads
 from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
