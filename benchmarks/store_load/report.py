@@ -183,7 +183,7 @@ def summarize_chain(record, manifests):
         ),
         "submit_to_commit_seconds": compute_percentiles([entry.time - submit.time for submit, entry in submits]),
         "seal_to_commit_seconds": compute_percentiles([e.time - manifests[e.version].seal.time for e in entries]),
-        "max_commit_gap_seconds": round(max(np.diff([*times, record.stop_time])), 2) if times else None,
+        "max_commit_gap_seconds": round(max(np.diff([*record.merge_times, record.stop_time]), default=0), 2) or None,
         "merged_updates_per_second": round(merged_count / (times[-1] - times[0]), 1) if entries else None,
     }
 

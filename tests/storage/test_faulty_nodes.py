@@ -23,6 +23,7 @@ from volary.store.commit import sharded_step
 from volary.store.shards import rounds
 from volary.store.shards.bundles import select_pieces
 from volary.store.shards.calls import StorageCalls
+from volary.store.shards.inventories import Inventories
 
 pytestmark = pytest.mark.integration
 
@@ -142,7 +143,27 @@ async def test_a_node_that_claims_slices_which_it_lacks_changes_nothing(tmp_path
         await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
 
 
-async def test_a_node_whose_reads_fail_is_asked_last(tmp_path):
+async def test_a_node_whose_heartbeat_is_late_is_asked_last(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_id, storage = await cluster.submit_update(cluster.trainer_ids[0]), cluster.replicas[0].storage
+        late_id, source_ids = cluster.get_node_id(0), set()
+
+        async def block_heartbeat(node_id, path):
+            if path == messages.READS_PATH:
+                source_ids.add(node_id)
+            elif node_id == late_id:
+                await asyncio.Event().wait()
+
+        intercept_calls(cluster, block_heartbeat)
+        await wait_until(lambda: storage.inventories.is_overdue(late_id))
+        storage.inventories.is_overdue = late_id.__eq__  # On a loaded machine, the others can be late too.
+        for _ in range(30):
+            assert await storage.fetch_envelope(update_id)
+        assert late_id in storage.reachable_ids - source_ids
+
+
+async def test_a_node_whose_reads_fail_is_asked_last(tmp_path, monkeypatch):
+    monkeypatch.setattr(Inventories, "is_overdue", lambda *_: False)
     failure_count = 0
 
     async with ShardedCluster(tmp_path, 3) as cluster:

@@ -22,6 +22,7 @@ from volary.store.shards.holdings import Holdings
 _MIN_POLL_SECONDS = 0.08
 """Lets changes form batches on a fast network."""
 _RETRY_SECONDS = 0.5
+_OVERDUE_SECONDS = 1.5
 _ANSWER_TIMEOUT_SECONDS = 2 * STALL_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -65,6 +66,10 @@ class Inventories:
 
     def select_nodes(self, *states: str) -> frozenset[str]:
         return frozenset(node_id for node_id in self._membership.storage_nodes if self._get_state(node_id) in states)
+
+    def is_overdue(self, node_id: str) -> bool:
+        """Return whether the node's heartbeat is late. That shows a failure seconds before it is `unreachable`."""
+        return time.monotonic() - self._followers.get(node_id, _Follower()).poll_time > _OVERDUE_SECONDS
 
     def _get_state(self, node_id: str) -> str:
         return self._followers[node_id].state if node_id in self._followers else "starting"

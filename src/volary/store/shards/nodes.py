@@ -196,9 +196,9 @@ class StorageNodes:
         self._penalty_end_times[node_id] = time.monotonic() + _READ_PENALTY_SECONDS
 
     def _sort_sources(self, node_ids: list[str]) -> list[str]:
-        """Move the nodes whose reads have failed to the end, the most recent failure last."""
-        now = time.monotonic()
-        return sorted(node_ids, key=lambda node_id: max(now, self._penalty_end_times.get(node_id, now)))
+        """Move the nodes whose reads have failed to the end, the most recent last, and overdue ones behind those."""
+        now, is_overdue = time.monotonic(), self.inventories.is_overdue
+        return sorted(node_ids, key=lambda key: (is_overdue(key), max(now, self._penalty_end_times.get(key, now))))
 
     def _shuffle_reachable(self) -> list[str]:
         node_ids = sorted(self.reachable_ids)
