@@ -102,6 +102,7 @@ def main():
     from tests.support.cluster import run_cluster
     from tests.support.trainers import create_trainer_config
     from volary.protocol.roster import Parameters
+    from volary.store.commit import pacing
 
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--device", default="cuda")
@@ -111,7 +112,9 @@ def main():
     parser.add_argument("--step-count", type=int, default=100)
     parser.add_argument("--period-count", type=int, default=6)
     arguments = parser.parse_args()
-    parameters = Parameters(1, 0, downlink_bytes_per_second=1_500_000)
+    parameters = Parameters(1, 0)
+    pacing.MAX_BUDGET_SECONDS = VERSION_SECONDS  # Each delta has the size of that interval, however long a period took.
+    pacing.MIN_DELTA_BYTES = VERSION_SECONDS * parameters.downlink_bytes_per_second
     with tempfile.TemporaryDirectory() as directory:
         save_initial_model(create_model(arguments), path := Path(directory) / "initial.safetensors")
         with (

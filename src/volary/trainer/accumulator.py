@@ -8,12 +8,13 @@ An exception may end any method between two tensors. The work of each tensor is 
 """
 
 import contextlib
+import functools
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
-import google_crc32c
 import numpy as np
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
@@ -30,6 +31,7 @@ from volary.codec.sparse import (
 from volary.protocol.errors import InputError
 from volary.trainer.decoded_deltas import SparseChange, split_delta
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.passes import PassRunner
 from volary.trainer.state_tensors import StateTensors, limit_state_entries
 
 RESIDUAL_DECAY = 0.9
@@ -37,6 +39,7 @@ MAX_BASE_COPY_SIZE = 8_000_000
 """Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster.
 
 A larger model has the copy only if its tensors may round, since its base then cannot be recomputed from the deltas."""
+_CACHE_LINE_LENGTH = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,6 +75,8 @@ class WorkAccumulator:
         self._state = StateTensors(layout, parameters)
         self._tensors = layout.split(self._values)
         self._state_values = {name: self._tensors.pop(name) for name in self._state.names}
+        self._names_by_size = sorted(self._tensors, key=lambda name: self._tensors[name].size)
+        self._passes = PassRunner(is_parallel=layout.size > MAX_BASE_COPY_SIZE)
         needs_base = layout.size <= MAX_BASE_COPY_SIZE or not all(map(self._parameters.is_exact, self._tensors))
         self._base = layout.split(np.zeros(layout.size, np.float32)) if needs_base else None
         self._untrained_hashes: dict[str, int] | None = {}
@@ -208,6 +213,17 @@ class WorkAccumulator:
         self._add_parameters()
         return self._values
 
+    def close(self) -> None:
+        self._passes.close()
+
+    def _check_finite(self, name: str, tensor: FloatArray) -> None:
+        if not all(self._passes.map_parts(_is_finite, tensor)):
+            raise InputError(
+                f"tensor {name!r} has {np.count_nonzero(~np.isfinite(tensor))} NaN or infinite values, so local "
+                "training has diverged; nothing was submitted, and synchronize(discard_work=True) restores the global "
+                "model"
+            )
+
     def _add_parameters(self) -> None:
         """Make the vector hold residual plus new work."""
         self._parameters.check_layout(self._layout)
@@ -215,7 +231,7 @@ class WorkAccumulator:
             tensor.fill(0)
         for name in self._layout.names:
             if self.is_loaded or self._is_subtracted.get(name):
-                _check_finite(name, self._parameters.read_tensor(name))
+                self._check_finite(name, self._parameters.read_tensor(name))
         self.is_loaded = False
         for name, tensor in self._tensors.items():
             if name not in self._is_subtracted:
@@ -223,38 +239,38 @@ class WorkAccumulator:
                 self._is_subtracted[name] = False
             elif self._is_subtracted[name]:
                 self._add_tensor(name, self._parameters.read_tensor(name))
-            if not _is_finite(tensor):
+            if not all(self._passes.map_parts(_is_finite, tensor)):
                 # A rebase saw a value that the caller has since repaired, or release 0.6.0 saved it.
                 tensor[~np.isfinite(tensor)] = 0
 
     def _add_tensor(self, name: str, current: FloatArray) -> None:
         del self._is_subtracted[name]
-        with np.errstate(all="ignore"):
-            self._tensors[name] += current
+        self._passes.map_parts(operator.iadd, self._tensors[name], current)
         self._is_subtracted[name] = False
 
     def _subtract_tensor(self, name: str) -> FloatArray:
         """Make the current values of the tensor its base, and return them."""
         loaded = self._parameters.read_tensor(name)
         del self._is_subtracted[name]
-        self._tensors[name] -= loaded
+        self._passes.map_parts(operator.isub, self._tensors[name], loaded)
         self._is_subtracted[name] = True
         return loaded
 
     def _load_model(self, model: FloatArray | None, decay: float, was_loaded: bool = False) -> None:
-        model_tensors = {} if model is None else self._layout.split(model)
+        model_tensors, hashes = {} if model is None else self._layout.split(model), {}
         for name, tensor in self._tensors.items():
             if model is not None:
                 self._parameters.write_tensor(name, model_tensors[name])
             if decay != 1:
-                tensor *= np.float32(decay)
+                self._passes.map_parts(lambda part: operator.imul(part, np.float32(decay)), tensor)
             loaded = self._subtract_tensor(name)
             if self._base is not None:
                 self._base[name][...] = loaded
+            hashes[name] = self._passes.compute_checksum(loaded)  # They may still be in the processor's cache.
         if model is not None:
             self._state.load_values(model_tensors)
             self.lookahead = NO_LOOKAHEAD
-        self._untrained_hashes, self._has_state_work = self._hash_parameters(), False
+        self._untrained_hashes, self._has_state_work = {name: hashes[name] for name in self._names_by_size}, False
         self.is_loaded = was_loaded or model is not None
 
     def _rebase_tensor(
@@ -291,8 +307,9 @@ class WorkAccumulator:
         current = self._parameters.read_tensor(name)
         if current.flags.c_contiguous and current.flags.writeable and self._parameters.is_exact(name):
             del self._is_subtracted[name]
-            for indices, values in changes:
-                transfer_entries(indices, values, self._tensors[name], current)
+            transfer = functools.partial(transfer_entries, source=self._tensors[name], target=current)
+            for change in changes:
+                self._passes.map_parts(transfer, *change, element_cost=_CACHE_LINE_LENGTH)
             self._is_subtracted[name] = True
             self._parameters.write_tensor(name, current)
         else:
@@ -302,11 +319,10 @@ class WorkAccumulator:
             self._subtract_tensor(name)
 
     def _hash_parameters(self) -> dict[str, int]:
-        tensors = self._tensors
-        return {name: self._hash_tensor(name) for name in sorted(tensors, key=lambda name: tensors[name].size)}
+        return {name: self._hash_tensor(name) for name in self._names_by_size}
 
     def _hash_tensor(self, name: str) -> int:
-        return int(google_crc32c.value(self._parameters.read_tensor(name).ravel().view(np.uint8)))
+        return self._passes.compute_checksum(self._parameters.read_tensor(name))
 
 
 def _add_entries(tensor: FloatArray, changes: Sequence[SparseChange]) -> None:
@@ -317,11 +333,3 @@ def _add_entries(tensor: FloatArray, changes: Sequence[SparseChange]) -> None:
 def _is_finite(tensor: FloatArray) -> bool:
     with np.errstate(all="ignore"):
         return bool(np.isfinite(np.vdot(tensor, tensor)) or np.isfinite(tensor).all())
-
-
-def _check_finite(name: str, tensor: FloatArray) -> None:
-    if not _is_finite(tensor):
-        raise InputError(
-            f"tensor {name!r} has {np.count_nonzero(~np.isfinite(tensor))} NaN or infinite values, so local training "
-            "has diverged; nothing was submitted, and synchronize(discard_work=True) restores the global model"
-        )

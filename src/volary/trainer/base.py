@@ -224,6 +224,7 @@ class BaseTrainer:
 
     def _stop_work(self) -> None:
         self._open_connection = self._jump_check = None
+        self._accumulator.close()
         del self._accumulator
         release_deltas()
 
