@@ -67,5 +67,28 @@ anchors only from five banks on. That threshold was not tuned.
 - **Numbers identify a bank too.** On seed 920, `sharded_ascent` costs 25 and `label_flip` 15, and hiding all of that bank's categories leaves 9 and 15. Writing nulls into 5% of
   the numbers of every batch lowered the losses to 10 and 9, and that of balanced accuracy from 20 to 3. It cost 1.5 points with the attackers removed. It was tried on that seed only, and is not built.
 - **Many small effects.** `hidden_push` keeps each row below the tolerance, and costs 7 points with or without anchoring.
-- **PyTorch loops do not anchor.** The SDK cannot score records for an unchanged loop. A bound on norms would not help: under `sign_flip`, the attackers' rows of `mlp` had
-  norms of at most 0.23, and honest rows up to 0.36. `false_positives` cost `mlp` nothing, and `sharded_ascent` 4.5.
+
+## PyTorch loops do not anchor
+
+A bound on norms would not help: under `sign_flip`, the attackers' rows of `mlp` had norms of at most 0.23, and honest rows up to 0.36.
+
+A prototype used the records that [category support](category-support.md#pytorch) keeps. The gradients of eight probes by their embeddings gave a linear estimate of every row's effect in every column, and
+withheld rows above the tolerance were shrunk. On `mlp` with 30,000 parameters and seed 9100, `pausing_sign_flip` leaves these AUPRCs. With the attackers removed it is 46.4.
+
+| Trainers | AUPRC |
+|---|---|
+| Every row is sent | 35.1 |
+| Category support, the SDK's default | 37.4 |
+| That with anchoring at a tolerance of 2 | 37.5 |
+| At 1 | 36.7 |
+
+At the tolerance of 2, six samples showed no effect above 2.5, and at most four rows were shrunk. The reference model's rows had reached 15. An oracle estimates what any anchoring could gain. It zeroes, in the final model, each row that
+is frequent at some trainer but not at the median one.
+
+| Run | Final model | With the oracle | Attackers removed |
+|---|---|---|---|
+| 9100, `pausing_sign_flip` | 35.1 | 37.9 | 46.4 |
+| 9100, `sharded_ascent` | 42.4 | 41.1 | 46.4 |
+| 9504, the largest trainers, `pausing_sign_flip` | 29.3 | 33.2 | 39.6, and 37.3 with the oracle |
+
+**Wrong guess:** that these losses come from the missing anchor. Most of the harm remains without those rows, so it is the filter's to prevent, and the prototype was dropped.

@@ -51,15 +51,7 @@ One gain was not expected: a consortium of mostly tiny banks [no longer declines
 
 ## PyTorch
 
-The SDK sees no records, except in `augment_batch`. A rule without labels was rejected on paper: it could withhold a row that one record dominates, but a popular row that is missing then shows the fraud.
-
-A forward hook on each `nn.Embedding` detaches the entries of unsupported rows, so Adam's moments never hold them. Each row has 31 marks, and a fraud sets the one that its hash selects, which counts repeated draws once.
-Five marks are needed. The hook uses only tensor operations, so it compiles without a graph break and does not wait for a GPU; it was run only on a CPU. It adds 0.7 ms to a step of 256 records with 8 categories on a loaded core.
-
-On `mlp` with seed 1, the attack finds 26% without the hook and 18% with it, against 17 to 18% from the other banks. AUPRC is 69.3 and 69.4, and slow recall 34 and 32.
-
-A loop without `augment_batch` used to get only a warning. The labels are available all the same: a loss's gradient by a record's score is negative exactly for a fraud. Hooks on the modules around an
-embedding record that sign, and the mask moves to the backward pass. Global hooks would have kept `torch.jit.script` working, but they slow every module of the process. Compiled modules still need `augment_batch`.
+The first design had a forward hook on each `nn.Embedding`, which detached the entries of unsupported rows. It took the labels from `augment_batch`, or from the sign of the loss's gradient by each score.
 
 | Seed, with [anchoring](anchoring.md) in the reference model | Attack | Other banks only | AUPRC |
 |---|---|---|---|
@@ -68,3 +60,32 @@ embedding record that sign, and the mask moves to the backward pass. Global hook
 | `mlp` 73, no guard | 24.4% | 16.8% | 71.6 |
 | `mlp` 73, labels from `augment_batch` | 18.1% | 17.1% | 72.9 |
 | `mlp` 73, labels from the gradients | 18.2% | 16.9% | 73.0 |
+
+It released whatever it did not understand: compiled modules without `augment_batch`, `EmbeddingBag` and tables that are indexed by hand. Its hooks also broke `torch.jit.script`.
+
+| Option | Verdict |
+|---|---|
+| Support from gradients or parameter changes alone | Not built. One fraud that is drawn five times as often gives the same gradients as five similar frauds. A threshold on a row's share would leak most at the trainers with the fewest frauds |
+| Replace rare categories in `augment_batch` | Not built. It covers no unchanged loop, and training on false categories erases what other banks know |
+| Hooks on more layer types, or a walk of the autograd graph | Not built. A compiled graph hides its lookups |
+| Withhold every table | 57.2 instead of 62.6 on `payments` 9500. It remains as the fallback |
+| **Differentiate the scores of chosen records, and filter the update** | Built |
+
+One global forward hook copies each new fraud, and no module is changed. It also sees the wrapper of `torch.compile`, outside the graph. At a submit, one backward pass in evaluation mode gives the rows that a bucket of frauds reads,
+or a group of 100 legitimate records. A row needs 5 of 31 buckets, or half of the groups. Every failure hides reads, so it withholds rows. Withheld rows now train locally until the submit.
+
+| `mlp` | Every row | Layer hooks | Backward passes | Other banks only |
+|---|---|---|---|---|
+| Attack on `clusters` 9503 | 21.1% | 15.4% | 15.4% | 14.3 to 14.8% |
+| AUPRC there | 72.1 | 72.4 | 72.6 | |
+| AUPRC on streams, `payments` 9500 | 62.6 | | 63.9 | |
+| The same, `issuers` 9501 | 29.0 | | 29.1 | |
+
+Those runs had a pass for every bucket in every update. The final form has 8 passes, and one more for every 4 batches. On one loaded core, with 32 new frauds in each batch of 256, a step costs 0.9 ms more and a submit 20 to 30 ms.
+With 38M entries in a table in main memory, a submit has three passes and costs 0.35 to 0.55 s, or three to four steps of AdamW.
+
+What went wrong:
+
+- The groups' random order was seeded by the batch, so a loop that repeats one batch would have made 100 single records frequent.
+- Hugging Face's mixed precision returns a converted copy of the logits, and a compiled model computes its loss inside the graph. No gradient then reaches the scores, so a keyword `labels` is read.
+- A hand-written table is recognized by the zeros in its gradient, which a penalty in the loss removes. That is open.

@@ -122,6 +122,17 @@ The state directory has these files:
 The goal is 2% of a 20 s work period at 50M parameters. No GPU was available, so **the CUDA path has never run**. It reads each tensor through one page-locked buffer, which lets
 float32 tensors use the sparse rebase, and it copies the [jump check's](sdk-jumps.md) samples without waiting for the device.
 
-`python -m benchmarks.sdk_gpu --device cpu` measures the part that stays on the CPU. Three runs on two busy cores, medians: submit 157 to 186 ms, the lookahead after it 100 to 159 ms, and
-a rebase 102 to 109 ms. With a version every 12 s that is 2.1% to 2.6%, before any transfer, so the goal is probably missed. A profile attributes about 75 ms per period to the
-checksums that tell whether work has begun, and 18 ms to each decoding of a delta, which the background thread could do.
+`python -m benchmarks.sdk_gpu --device cpu --batch-size 4 --step-count 1` measures the part that stays on the CPU, with a version every 12 s. Each cell is one run's median, on three cores that
+also ran the store, while other programs used the memory's bandwidth. A pass over 200 MB then took 17 to 33 ms on one core, and a period has about 15.
+
+| Change | Submit, ms | Lookahead | Rebase | Share of 20 s |
+|---|---|---|---|---|
+| Before, alternating with the last row | 272, 248, 253 | 99, 97, 101 | 41, 42, 38 | 2.20%, 2.07%, 2.08% |
+| Each delta is decoded once, in the background, and elementwise passes use up to four threads | 247 | 108 | 25 | 1.99% |
+| Checksums use them too | 204, 198, 254 | 72, 80, 81 | 25, 22, 30 | 1.58%, 1.57%, 1.92% |
+
+Alone, three threads shorten an addition from 30 to 13 ms and a check for NaN from 17 to 8 ms. **Wrong guess:** that the CRC would scale too. It holds the GIL, so blocks are first reduced by a dot product with odd numbers,
+which takes 14 instead of 29 ms. A plain sum would miss steps of equal size and opposite signs.
+
+Loading the lookahead in `submit()` would save two checksums. It was dropped, because programs may rely on an exact version after a submit. The write to the parameters (54 ms) and the selection (46 ms) still use one core.
+The benchmark's deltas used to grow with the machine's load, to several times the 1.5 MB of 12 s. They now have that size.

@@ -156,11 +156,30 @@ def test_labels_are_inferred_from_the_gradients_of_the_scores(output_name, is_ro
     assert list_released_rows(model if is_root_called else nn.ModuleList([model]), compute_loss) == SUPPORTED_ROWS
 
 
+def test_labels_are_read_from_a_keyword_if_the_module_computes_the_loss():
+    class Classifier(Network):
+        def forward(self, *features, labels):
+            scores = super().forward(*features)
+            return {"loss": functional.binary_cross_entropy_with_logits(scores, labels), "logits": scores.double()}
+
+    model = Classifier()
+    assert list_released_rows(model, lambda features, labels: model(*features, labels=labels)["loss"]) == SUPPORTED_ROWS
+
+
 def test_module_that_fails_in_evaluation_mode_releases_no_row(caplog):
     model = Network()
     model.register_forward_hook(lambda module, _, scores: scores if module.training else scores.detach())
     assert list_released_rows(model) == []
     assert "no differentiable score" in caplog.text
+
+
+def test_repeated_batch_makes_no_row_of_a_single_record_frequent():
+    model, rows = nn.Sequential(nn.Embedding(4000, 2), nn.Linear(2, 1)), torch.arange(4000).clamp(max=2000)
+    with open_guard(model) as guard:
+        for _ in range(80):
+            model(rows).sum().backward()
+            guard.withhold_rows({"table": model[0].weight}, update := {"table": np.ones((4000, 2), np.float32)})
+    assert np.flatnonzero(update["table"].any(1)).tolist() == [2000]
 
 
 def test_replaced_table_is_guarded():

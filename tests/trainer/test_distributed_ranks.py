@@ -16,6 +16,7 @@ from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, downloa
 from volary import InputError, VolaryError
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 from volary.trainer.torch_distributed import DistributedTrainer
+from volary.trainer.torch_support import CategoryGuard
 
 pytestmark = pytest.mark.integration
 
@@ -196,6 +197,19 @@ def check_exception_on_one_rank(config, failing_rank):
         assert trainer.flush().weight
 
 
+def check_table_support(_):
+    """Rank 0 differentiates the module alone, which must start no collective call."""
+    module = torch.nn.Sequential(torch.nn.Embedding(10, 4), torch.nn.BatchNorm1d(4), torch.nn.Linear(4, 1))
+    model, rows = torch.nn.parallel.DistributedDataParallel(module), torch.arange(1000) % 2
+    with contextlib.closing(CategoryGuard(model)) as guard:
+        guard.install_hooks()
+        for _ in range(2):
+            model(rows).sum().backward()
+            if dist.get_rank() == 0:
+                guard.withhold_rows({"table": module[0].weight}, update := {"table": np.ones((10, 4), np.float32)})
+                assert np.flatnonzero(update["table"].any(1)).tolist() == [0, 1]
+
+
 def check_failed_start(config):
     with pytest.raises(InputError, match="differs"), DistributedTrainer(config, torch.nn.Linear(3, 1)):
         pytest.fail("the trainer started")
@@ -259,7 +273,10 @@ def test_exception_on_one_rank_ends_the_others_calls(tmp_path, cluster):
 
 def test_errors_and_score_functions_block_no_rank(tmp_path, cluster):
     config = create_trainer_config(cluster)
-    calls = [(function, config) for function in (check_score_function, check_failed_start, check_sharded_modules)]
+    calls = [
+        (function, config)
+        for function in (check_score_function, check_table_support, check_failed_start, check_sharded_modules)
+    ]
     torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
 
 

@@ -262,7 +262,7 @@ class WorkAccumulator:
             if model is not None:
                 self._parameters.write_tensor(name, model_tensors[name])
             if decay != 1:
-                self._passes.map_parts(lambda part: operator.imul(part, np.float32(decay)), tensor)
+                self._passes.map_parts(lambda part: np.multiply(part, np.float32(decay), out=part), tensor)
             loaded = self._subtract_tensor(name)
             if self._base is not None:
                 self._base[name][...] = loaded

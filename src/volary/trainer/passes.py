@@ -3,7 +3,7 @@
 import os
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 import google_crc32c
@@ -33,7 +33,7 @@ class PassRunner:
         if self._part_count == 1 or arrays[0].size * element_cost < MIN_PARALLEL_SIZE or is_exiting:
             return [_call_function(function, *arrays)]
         first, *others = zip(*(np.array_split(array, self._part_count) for array in arrays), strict=True)
-        futures = []
+        futures: list[Future[T]] = []
         try:
             futures.extend(self._pool.submit(_call_function, function, *parts) for parts in others)
             return [_call_function(function, *first), *(future.result() for future in futures)]

@@ -1,7 +1,7 @@
 """Observes the training batches of a PyTorch loop, without changing any module.
 
 One hook of the process sees each call of a module that holds a watched tensor and returns scores. The labels come from
-the backward pass, since a loss falls as the score of a fraud rises, or from `announce_batch`.
+`announce_batch`, a keyword `labels`, or the backward pass, since a loss falls as the score of a fraud rises.
 """
 
 import functools
@@ -63,7 +63,7 @@ class BatchObserver:
         if _needs_other_ranks(function):
             return
         self._announced_batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
-        self._announced_batch.signs = torch.where(torch.as_tensor(labels).flatten() == 1, -1, 1)
+        self._announced_batch.signs = _convert_to_signs(labels)
 
     def flush_announcement(self) -> None:
         if (batch := self._announced_batch) is not None:
@@ -79,7 +79,11 @@ class BatchObserver:
         for other in self._recent_batches:
             other.is_superseded |= any(part is other.function for part in module.modules())
         self._recent_batches.append(batch := _create_batch(module, arguments, keywords, hash_records(tensors)))
-        scores.register_hook(functools.partial(self._record_labels, batch))  # type: ignore[no-untyped-call]
+        if has_records(labels := keywords.get("labels")) and labels.numel() == len(scores):
+            # Such a module computes its loss itself, perhaps not from the tensor that it returns.
+            self._record_labels(batch, _convert_to_signs(labels))
+        else:
+            scores.register_hook(functools.partial(self._record_labels, batch))  # type: ignore[no-untyped-call]
 
     def close(self) -> None:
         for key in [key for key, observer in _observers.copy().items() if observer is self]:
@@ -157,6 +161,10 @@ def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
     )
     sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
     return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)
+
+
+def _convert_to_signs(labels: Any) -> torch.Tensor:
+    return torch.where(torch.as_tensor(labels).flatten() > 0.5, -1, 1)
 
 
 def _needs_other_ranks(function: Callable[..., Any]) -> bool:

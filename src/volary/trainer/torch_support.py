@@ -43,7 +43,7 @@ _BUCKET_COUNT = 31
 """A fraud's hash selects its bucket. A row counts each bucket once, so repeated draws of a fraud count once."""
 _GROUP_SIZE = round(1 / FREQUENT_SHARE)
 """Of legitimate records. A row is frequent if half of these groups read it, and at least _MIN_GROUP_COUNT."""
-_MIN_GROUP_COUNT, _MAX_GROUP_COUNT = 5, 32
+_MIN_GROUP_COUNT, _MAX_GROUP_COUNT = 8, 64
 _MAX_BUCKET_SIZE = 256
 _MAX_KNOWN_FRAUD_COUNT = 2**18
 _QUEUED_BATCH_COUNT = 16
@@ -101,7 +101,7 @@ class CategoryGuard:
         """By bucket: those that no backward pass has had yet."""
         self._fraud_hashes: set[int] = set()
         self._legitimate: list[_Record] = []
-        self._group_count = 0
+        self._group_count, self._rng = 0, np.random.default_rng(0)
         self._batch_count = self._counted_batch_count = self._blind_update_count = 0
         self._trained_tables: dict[str, int] = {}
         self._is_open = self._has_warned = False
@@ -203,7 +203,7 @@ class CategoryGuard:
             for bucket, record in zip(buckets.values(), _split_records(batch, [*buckets]), strict=True):
                 self._frauds[bucket].append(record)
             missing_count = _GROUP_SIZE * max(1, 2 * _MIN_GROUP_COUNT - self._group_count) - len(self._legitimate)
-            indices = np.random.default_rng(hashes[:1].view(np.uint64)).permutation(np.flatnonzero(signs > 0))
+            indices = self._rng.permutation(np.flatnonzero(signs > 0))
             self._legitimate += _split_records(batch, indices[: max(0, missing_count)].tolist())
 
     def _count_reads(self) -> None:
