@@ -146,13 +146,14 @@ async def test_a_node_that_claims_slices_which_it_lacks_changes_nothing(tmp_path
 async def test_a_node_whose_heartbeat_is_late_is_asked_last(tmp_path):
     async with ShardedCluster(tmp_path, 3) as cluster:
         update_id, storage = await cluster.submit_update(cluster.trainer_ids[0]), cluster.replicas[0].storage
-        late_id, source_ids = cluster.get_node_id(0), set()
+        late_id, source_ids, is_released = cluster.get_node_id(0), set(), asyncio.Event()
+        cluster.callback(is_released.set)
 
         async def block_heartbeat(node_id, path):
             if path == messages.READS_PATH:
                 source_ids.add(node_id)
             elif node_id == late_id:
-                await asyncio.Event().wait()
+                await is_released.wait()
 
         intercept_calls(cluster, block_heartbeat)
         await wait_until(lambda: storage.inventories.is_overdue(late_id))
