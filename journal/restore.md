@@ -114,7 +114,9 @@ A revert to before the replicas' keys were replaced at first caused no halt, sin
 |---|---|
 | All of a replica's member ID | Two revoked keys halt the store |
 | Those of an admin-signed roster in the witness | The witness needs the chain of rosters, of up to 0.7 MB each |
-| All, if one signer is this replica with a later certificate than its own (chosen) | A replica that did not sign ignores the witness. The client presents it to the others |
+| All, if this replica has signed under one that is its current or a later certificate (chosen) | A replica that did not sign ignores the witness. The client presents it to the others |
+
+The first version accepted only a later certificate. A run with real processes, in which the data was reverted and the new key kept, then never halted.
 
 ## Other uses of a version's number
 

@@ -366,7 +366,8 @@ def test_revocation_that_no_source_has_holds_before_a_trainer_reconnects(consort
     assert TRAINER_ID not in consortium.roster.members
 
 
-def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium, monkeypatch):
+@pytest.mark.parametrize("is_key_reverted", [False, True])
+def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium, monkeypatch, is_key_reverted):
     shift_issue_time(monkeypatch, 2)
     cluster = consortium.cluster
     credentials = consortium.credentials[replica_id := cluster.replica_ids[0]]
@@ -375,7 +376,7 @@ def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium, monke
     async def renew_and_commit():
         await asyncio.to_thread(consortium.replace_key, replica_id)
         head = await cluster.commit_versions()
-        for path, data in old_files.items():
+        for path, data in old_files.items() if is_key_reverted else ():
             path.write_bytes(data)
         return Witness(head.response.head)
 

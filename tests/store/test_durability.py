@@ -180,8 +180,8 @@ async def test_unlisted_certificates_halt_only_with_a_majority_and_the_own_later
             return Witness(msgspec.structs.replace(signed, cosignatures=cosignatures))
 
         own, second, third, foreign = (create_signer(key, 2) for key in (own_id, second_id, third_id, "other/store"))
-        earlier = create_signer(own_id, -3600)
-        for signers in ([own], [own, own], [own, earlier], [own, foreign], [earlier, second], [second, third]):
+        earlier, listed = create_signer(own_id, -3600), cluster.replicas[0].signer
+        for signers in ([own], [own, own], [own, foreign], [earlier, second], [listed, second], [second, third]):
             await client.present_witness(create_witness(*signers))
         await cluster.commit_versions()
         with pytest.raises(RefusalError, match=Reason.HALTED):

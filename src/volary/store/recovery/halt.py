@@ -10,7 +10,7 @@ import logging
 import time
 from collections.abc import Iterable, Iterator
 
-from volary.identity.certificates import is_renewal_of
+from volary.identity.certificates import is_renewal_of, read_fingerprint
 from volary.identity.signatures import MissingQuorumError, Verifier
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
@@ -85,14 +85,20 @@ class WitnessChecker:
         return True
 
     def _has_renewed_quorum(self, signed: Signed, quorum: Quorum) -> bool:
-        """A roster that was reverted to before a renewal lacks the signers' certificates. A signature of this replica's
-        own later key shows that revert, and the other signers then count by member ID."""
+        """A roster that was reverted to before a renewal lacks the signers' certificates. This replica's own signature
+        under such a certificate shows that revert, and the other signers then count by member ID."""
         signer_ids, is_reverted = set(), False
         for signature in (Signature(signed.certificate, signed.signature), *signed.cosignatures):
             with contextlib.suppress(IntegrityError):
                 signer_ids.add(self._verifier.verify_signature(signed, signature, quorum.role).member_id)
-                is_reverted |= is_renewal_of(signature.certificate, self._own_certificate)
+                is_reverted |= self._is_own_lost_certificate(signature.certificate, quorum)
         return is_reverted and len(signer_ids & quorum.fingerprints.keys()) >= quorum.threshold
+
+    def _is_own_lost_certificate(self, certificate: bytes, quorum: Quorum) -> bool:
+        """It is the certificate in use if only the data was reverted, and a later one if the key was reverted too."""
+        fingerprint = read_fingerprint(certificate)
+        is_in_use = fingerprint == read_fingerprint(self._own_certificate)
+        return not quorum.find_signer(fingerprint) and (is_in_use or is_renewal_of(certificate, self._own_certificate))
 
     def _is_known_head(self, head: Head) -> bool:
         """The admin has accepted the loss of an earlier epoch's versions, unless this epoch can reuse their numbers."""
