@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,11 +15,14 @@ from rich.console import Console
 from threadpoolctl import threadpool_limits
 
 from volary.client.store_client import StoreClient
+from volary.configuration import load_config
 from volary.files import write_file_atomically
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
+from volary.store.config import StoreConfig
+from volary.store.server.bootstrap import get_founding_record_path
 from volary.testbed.checking.history import AckEvent, FaultEvent, HistoryWriter, OutcomeEvent, read_history
 from volary.testbed.cluster.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
 from volary.testbed.cluster.monitor import record_outcome
@@ -50,6 +54,13 @@ class MachineOptions:
     state_directory: Path | None = None
     """For the nodes' own data. None: in `work_directory`."""
     keep_state: bool = False
+
+
+def delete_founding_records(nodes: Iterable[Node]) -> None:
+    """An earlier run of the plan left them beside the keys, and `volary store init` would not create a second store."""
+    for node in nodes:
+        if node.role is Role.REPLICA:
+            get_founding_record_path(load_config(node.config_path, StoreConfig)).unlink(missing_ok=True)
 
 
 class Machine:
@@ -131,6 +142,7 @@ class Machine:
                     down_time = record_outage(self._paths.history, history, self._options.machine_index)
                     self._result.outages.append((down_time, time.time()))
                 else:
+                    delete_founding_records(cluster.local_nodes)
                     await cluster.initialize_replicas()
                 self._save_result()
                 async with run_in_background(record_heartbeats(self._paths.history)), asyncio.TaskGroup() as group:
