@@ -74,3 +74,12 @@ volary testbed run benchmarks/time_to_target.toml --seed 800 --data-directory DA
 
 On `clusters`, versions fell up to **5.7 points** below an earlier one. Release 0.6.0 uses about 30% more CPU here, and twice the memory
 per trainer.
+
+## Rule version 8 with real processes
+
+With 60 trainers that already submit every 2 to 3 s on easy data, rule version 8 is **no faster** (`benchmarks/time_to_target.py`, seeds 9300 to 9302, alternating, on 32 idle cores):
+
+| | Holds 80% | Final AUPRC | Slow banks' recall | Replicas' CPU time |
+|---|---|---|---|---|
+| Release 0.8.0.dev0, at 3f1f5db | 13.8 to 15.2 s | 0.818 to 0.821 | 0.51 to 0.74 | 269 to 283 s |
+| Release 0.7.0 | 11.4 to 14.4 s | 0.802 to 0.805 | 0.27 to 0.53 | 183 to 200 s |

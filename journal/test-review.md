@@ -129,3 +129,20 @@ deleted or moved the state directory.
 
 **New tests can fail.** For 32 of the 33 fixes, a new test failed without the fix. Three of those tests need new names, so only the behaviour
 was undone. Without the check for a broadcast, `test_training_without_a_broadcast_is_refused` had not ended when its run was stopped after 100 s.
+
+## Fourth review, after release 0.7.0
+
+Another reviewer (a model), who wrote none of them, read the late changes to the tests of the archive, the audit, access, halts, adaptation,
+storage nodes, updates and submit intervals.
+
+| Change | Verdict |
+|---|---|
+| Two audit tests waited for a started replica's first inventory | Weaker: `volary audit` itself failed just after a start. The audit now waits, and the tests do not |
+| `tests/storage/conftest.py` lifted the stall timeout of every call | Weaker: no test needed that timeout any more. `test_the_stall_timeout_excludes_two_nodes_that_send_no_response` does |
+| An adapted module's shared outputs were compared with a tolerance | Weaker than needed. Every tensor but the running variances must now be equal |
+| The audit test altered a signature at the replica instead of the client | As strict. The code that it tests took a majority of the client's URLs, so a forwarder hid a forgery. It now counts replicas |
+| Two open attacks moved to other seeds and data | As strict: the limits are the same, and both still fail. A fix must be checked on the earlier seeds too |
+| `test_norms_of_an_update_do_not_depend_on_its_step_count` raises `MAX_LAYER_SCALE` | The cap is intended, and has a test of its own |
+| A starving store's smaller update is tested with a long submit interval | As strict: `test_submit_interval.py` has the short one |
+| Shorter chains in the archive's tests, and at least three copies of a slice instead of exactly three | The same faults and assertions. A fourth copy is allowed while nodes leave |
+| New routes in the access and halt tests; a halt keeps its pins | Additions, and a stricter expectation |
