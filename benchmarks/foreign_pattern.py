@@ -93,7 +93,8 @@ def run_benchmark(stack, options):
     generator = create_generator(
         "payments", seed=options.seed, bank_count=options.bank_count, mean_record_count=200_000
     )
-    create_store(nodes, options, generator)
+    pq.write_table(pa.table(generator.generate_test_columns(20_000)[0]), "sample.parquet")
+    create_store(nodes, options, generator, "--sample", "sample.parquet")
     for member_id in [add_bank(generator, index) for index in range(options.bank_count)]:
         nodes.restart_node(NEW_CHECKOUT, member_id)
     banks = np.argsort(

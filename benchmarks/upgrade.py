@@ -98,10 +98,10 @@ def wait_until_ready(checkout):
     raise RuntimeError(f"not all replicas are ready after 120 s: {status['replicas']}")
 
 
-def create_store(nodes, options, generator):
+def create_store(nodes, options, generator, *create_arguments):
     save_config(Path("schema.toml"), generator.schema)
     run_command(options.old_checkout, "consortium", "request", *REPLICA_URLS)
-    arguments = ["--schema", "schema.toml", "--parameter-count", options.parameter_count]
+    arguments = ["--schema", "schema.toml", "--parameter-count", options.parameter_count, *create_arguments]
     for index, (member_id, url) in enumerate(REPLICA_URLS.items()):
         arguments += ["--replica", f"{member_id}.csr,{url},https://127.0.0.1:{7480 + 2 * index}"]
     run_command(options.old_checkout, "consortium", "create", "payments", *arguments)

@@ -63,6 +63,23 @@ report an AUPRC of 0.
 None raised a false alarm with honest reports. In 40 synthetic consortia, the sign test let liars turn a fall of 0.5 points into 5 alarms instead
 of none, and a fall of 1 point into 22 instead of 12. A false alarm freezes the best version, while these missed falls left it within 0.8 points of the true best.
 
+## A threshold of 1.5 points
+
+The clipped mean shows a true fall of 3.1 points as 2.4, with a deviation of 0.6, so a threshold of 2 was in effect one of 2.6. With about 1,000 effective frauds, the sampling margin was the next limit.
+
+Each holdout's AUPRC was recorded in simulations of 100 banks for 400 s, on `payments` and `issuers`. The last eight evaluated versions got parameter noise, in three directions, that lowers the test AUPRC by 3 points; other falls scale those changes.
+A tenth of the reports is missing, and the ten liars are drawn three times. Their best lie is one of three changes with one of three counts. Cells are alarms of 36, on the tuning seeds 9500 and 9501, then on 9520 and 9521.
+
+| Threshold, and margin times sqrt(frauds) | 3 points, honest | Extreme liars | Best lie | 1.5 points, honest | 1 point, liars claim falls |
+|---|---|---|---|---|---|
+| 2, 0.5 (before) | 26, 25 | 25, 19 | 5, 3 | 0, 0 | 0, 0 |
+| 1.5, 0.5 | 30, 29 | 27, 19 | 9, 3 | 1, 0 | 14, 11 |
+| **1.5, 0.45** | 34, 34 | 27, 22 | 9, 6 | 4, 4 | 14, 11 |
+| 1.5, 0.4 | 36 | 30 | 9 | 7 | 14 |
+
+The choice between the last three rows was made after a look at 27 of the later replays. No row had an alarm for an honest fall of 1 point, or for half a point with liars. We accept that liars can now turn 1 point into an alarm, since an admin sees it and can reset it.
+The search also showed that the best lie hides 5 points in 30 of 36 replays under either threshold, which fixed lies had not revealed.
+
 ## Still open
 
 `tests/evaluation/test_open_alarm_faults.py` has a test for each, which is expected to fail.
@@ -71,7 +88,7 @@ The store sees only the reports, and any f of them may be false. Where two situa
 
 | Fault | Why, and further attempts |
 |---|---|
-| Liars with plausible holdouts and changes conceal a 3-point fall | In the test, the fall is 3.0 points without the ten liars, and 0.9 without ten other reports. If those ten are the liars, an alarm is false |
+| Liars with plausible holdouts and changes conceal a 3-point fall | In the test's first form, the fall was 3.0 points without the ten liars, and 0.9 without ten other reports. If those ten are the liars, an alarm is false |
 | Liars turn a 1.4-point fall into an alarm | If their reports are true, ten large banks are ruined. Requiring 1.5 points without the f worst reports cut these alarms from 39 to 9 of 40 seeds. But it found 35 instead of 40 honest 3-point falls, and 1 instead of 13 concealed ones, so it was not kept |
 | A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. A check in which the others confirm harm through [a bank's own categories](ruined-version-became-best.md) was undone |
 | With a few dozen held-out frauds in all, falls raise no alarm | On ULB the unclipped mean of the holdouts fell for three evaluations by up to 8.1 points in seven honest runs, whose true falls were under 3. In five attacked runs with true falls of 6 to 13 points it fell by 7.8 to 13.3, with no alarm. The ranges overlap before any protection against liars. Falls of over 20 points did raise it |

@@ -28,7 +28,7 @@ def test_honest_reports_raise_an_alarm_for_a_fall_of_three_points_that_differs_b
 def test_liars_with_plausible_reports_do_not_conceal_a_fall_of_three_points():
     consortium = Consortium()
     consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
-    status = consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.62, 0.0), claimed_count=50)
+    status = consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.62, 0.0), claimed_count=200)
     assert status.alarms
 
 

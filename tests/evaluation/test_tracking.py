@@ -85,6 +85,12 @@ def test_liars_do_not_conceal_a_fall_that_varies_between_banks(false_gain):
     assert consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.6 + false_gain, 0.0)).alarms
 
 
+def test_liars_with_ordinary_holdouts_do_not_conceal_a_fall_of_three_points():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
+    assert consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.62, 0.0), claimed_count=50).alarms
+
+
 def test_liars_cannot_raise_an_alarm():
     consortium = Consortium()
     consortium.evaluate_versions(0.6, 20, lie=(1.0, 0.0))

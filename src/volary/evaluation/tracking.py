@@ -26,18 +26,20 @@ MIN_BANK_COUNT = 3
 """With two banks, each could compute the other's figure from the published one."""
 MIN_FRAUD_COUNT = 100
 """In all holdouts together. With a few dozen, the figure can be 20 points off."""
-MIN_ALARM_FALL = 0.02
+MIN_ALARM_FALL = 0.015
+"""Clipping removes about a fifth of a fall, so this is a true fall of about 0.02."""
 MIN_ALARM_TRIGGER_LOSS = 0.2
 ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
 MAX_UNCONFIRMED_FALL = 0.005
 """Without the f most favourable reports, successive best versions may lose this much in all."""
 
-_SAMPLING_MARGIN = 0.5
-"""Divided by the square root of a fraud count: about three standard errors of a change of AUPRC."""
+_SAMPLING_MARGIN = 0.45
+"""Divided by the square root of a fraud count: nearly three standard errors of a change of AUPRC."""
 _CONFIRMED_FALL_SHARE = 0.25
 """Of the alarm's threshold. This much of the fall must remain without the f least favourable reports."""
 _MIN_LOCAL_FALL = 0.1
+_LOCAL_SAMPLING_MARGIN = 1.0
 _PROBATION_COUNT = 8
 """A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
 _MAX_PROBATION_COUNT = 2 * _PROBATION_COUNT
@@ -62,7 +64,7 @@ def has_quorum(trainers: Collection[str], max_byzantine_count: int) -> bool:
 
 def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
     """Return whether one holdout's AUPRC has fallen by far more than its sampling error."""
-    return baseline_auprc - report.auprc > _MIN_LOCAL_FALL + 2 * _SAMPLING_MARGIN / math.sqrt(report.fraud_count)
+    return baseline_auprc - report.auprc > _MIN_LOCAL_FALL + _LOCAL_SAMPLING_MARGIN / math.sqrt(report.fraud_count)
 
 
 def apply_reports(
