@@ -42,7 +42,7 @@ MAX_VOTER_COUNT = 480
 def generate_updates(workload, parameter_count, count):
     """Yield (layout, base, trained parameters). The arrays are reused."""
     generator = create_generator(seed=1, bank_count=max(count, 8))
-    model = FraudModel(design_model(generator.schema, parameter_count))
+    model = FraudModel(design_model(generator.schema, parameter_count, max_hidden_width=896))  # The costlier step.
     layout, base, rng = Layout(model.specification.tensor_shapes), model.flat.copy(), np.random.default_rng(1)
     for bank_index in range(count):
         if workload == "uniform":

@@ -56,3 +56,21 @@ the sampling, the loss, the damping and the regularizer, which stay in Python.
   Feature-major order took 49, but then the copy of each batch cost more than that saved.
 - No transposed layout made a product measurably faster.
 - A column of ones in place of the first bias saves 4 us a step. The native ReLU makes that unnecessary.
+
+## Hidden width
+
+At 50M parameters the hidden layers had 896 and 448 units. A record took 4 million operations, so a core's arithmetic allowed 19,000 records a second,
+and the optimizer trained 14,000. **Wrong guess:** that updating only the touched embedding rows would close the gap to 200,000. The steps already did.
+
+The simulator, 24 trainers, seed 931, one run each, with the table of the 100k model. Shares are of the central model with 64 units:
+
+| Data, duration, steps a second | 64 units | 128 | 256 | 384 | 896 |
+|---|---|---|---|---|---|
+| `payments`, 600 s, 1.28 | 91.7% | 92.4% | 92.1% | | |
+| `issuers`, 600 s, 1.28 | 80.0% | 83.6% | 83.9% | | |
+| `payments`, 300 s, 1.28 | | 87.5% | | | 87.7% |
+| `issuers`, 900 s, 5 | | 94.5% | | 90.6% | |
+
+Rows differ in other settings too. New models with a table now have at most 128 units. At 50M parameters the optimizer then trains 158,000 to 164,000 records per CPU second
+on a loaded core, of about 280,000 that its arithmetic allows. Matrix products take half of the time, reading and writing rows 20%, and the update's moving average 9%.
+The simulated samples hold 600,000 frauds, so wider layers may still pay with far more. Existing models keep their widths, and so do the store's and the step's benchmarks.

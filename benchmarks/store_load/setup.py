@@ -53,7 +53,8 @@ def prepare_run(
         for index, (host, port) in enumerate(zip(hosts, ports, strict=True))
     ]
     trainers = [MemberSpec(get_trainer_id(index), Role.TRAINER) for index in range(identity_count)]
-    model = FraudModel(design_model(create_generator(seed=0, bank_count=8).schema, parameter_count))
+    schema = create_generator(seed=0, bank_count=8).schema
+    model = FraudModel(design_model(schema, parameter_count, max_hidden_width=896))  # The costlier step.
     members = [*replicas, *trainers, MemberSpec(OBSERVER_ID, Role.OBSERVER), MemberSpec(AUDITOR_ID, Role.AGGREGATOR)]
     parameters = derive_parameters(identity_count)
     if storage.downlink_bytes_per_second:

@@ -53,6 +53,10 @@ def test_model_has_the_requested_size(schema, parameter_count):
     assert decode_specification(encode_specification(specification)) == specification
 
 
+def test_parameters_beyond_a_million_go_to_the_embedding_table():
+    assert design_model(MIXED, 50_000_000).hidden_widths == design_model(MIXED, 1_000_000).hidden_widths == (128, 64)
+
+
 @pytest.mark.parametrize("parameter_count", [0, 1000, 10**12])
 def test_impossible_size_is_refused(parameter_count):
     with pytest.raises(InputError, match="parameter_count"):

@@ -21,6 +21,8 @@ EncodedInputs: TypeAlias = tuple[Floats, NDArray[np.intp]]
 
 DEFAULT_PARAMETER_COUNT = 1_000_000
 MAX_PARAMETER_COUNT = 1_000_000_000
+MAX_HIDDEN_WIDTH = 128
+"""Of a model with an embedding table. Wider layers train more slowly, and no better (journal/local-step-speed.md)."""
 EMBEDDING_TENSOR = "embedding"
 SCORE_OFFSET = 2.0
 """Averaging models of non-IID banks underestimates the odds of fraud: see journal/reference-model.md."""
@@ -75,7 +77,10 @@ class ModelSpecification(msgspec.Struct, frozen=True, kw_only=True, forbid_unkno
 
 
 def design_model(
-    schema: FeatureSchema, parameter_count: int = DEFAULT_PARAMETER_COUNT, seed: int = 0
+    schema: FeatureSchema,
+    parameter_count: int = DEFAULT_PARAMETER_COUNT,
+    seed: int = 0,
+    max_hidden_width: int = MAX_HIDDEN_WIDTH,
 ) -> ModelSpecification:
     """Size the model to `parameter_count`, rounded up to a whole embedding row or hidden unit.
 
@@ -101,7 +106,7 @@ def design_model(
         width = math.ceil((math.sqrt(linear_term**2 + 4 * parameter_count) - linear_term) / 2)
         return specify(0, 0, (width, width))
     embedding_width = 4 * max(1, round(parameter_count ** (1 / 3) / 50))
-    width = 32 * max(2, round(math.sqrt(parameter_count) / 256))
+    width = min(32 * max(2, round(math.sqrt(parameter_count) / 256)), max_hidden_width)
     dense_count = specify(1, embedding_width, (width, width // 2)).parameter_count - embedding_width
     if 2 * dense_count > parameter_count:
         raise InputError(f"parameter_count is {parameter_count}, this schema needs at least {2 * dense_count}")
