@@ -157,7 +157,8 @@ def has_records(leaf: Any) -> bool:
 def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
     """Integer sums are exact, so a record's hash depends neither on its position in a batch nor on zero padding."""
     words = (
-        part.detach().float().contiguous().view(torch.int32) if part.is_floating_point() else part for part in parts
+        part.detach().float().contiguous().view(torch.int32) if part.is_floating_point() else part.long()
+        for part in parts
     )
     sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
     return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)

@@ -9,13 +9,13 @@ import contextlib
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.utils._pytree import tree_unflatten
+from torch.utils._pytree import TreeSpec, tree_unflatten
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from volary.codec.layout import FloatArray
@@ -55,8 +55,10 @@ _GRADIENT_ENTRY_BUDGET = 2**26
 
 
 class _Record(NamedTuple):
-    signature: tuple[Any, ...]
+    signature: str
     """Records with equal signatures can form a batch."""
+    function: Callable[..., Any]
+    structure: TreeSpec
     leaves: list[Any]
 
 
@@ -232,9 +234,9 @@ class CategoryGuard:
             return []
         batches = defaultdict(list)
         for record in records:
-            batches[record.signature].append(record.leaves)
+            batches[record.signature].append(record)
         try:
-            total = torch.stack([_sum_scores(signature, leaves) for signature, leaves in batches.items()]).sum()
+            total = torch.stack(list(map(_sum_scores, batches.values()))).sum()
             gradients = torch.autograd.grad(total, [table.tensor for table in tables], allow_unused=True)
         except Exception as error:  # The module's code may raise anything, and the rest of the update is still useful.
             self._warn_of_withheld_tables(f"differentiating the scores in evaluation mode raised {error!r}")
@@ -244,18 +246,18 @@ class CategoryGuard:
     @contextlib.contextmanager
     def _enable_gradients(self) -> Iterator[None]:
         """cuDNN has no backward pass of a recurrent layer in evaluation mode."""
-        self.observer.is_paused = True
+        was_cudnn_enabled, self.observer.is_paused = torch.backends.cudnn.enabled, True
         try:
+            torch.backends.cudnn.enabled = False
             with (
                 use_evaluation_mode(self._module),
                 torch.inference_mode(False),
                 torch.enable_grad(),
-                torch.backends.cudnn.flags(enabled=False),
                 torch.random.fork_rng([]),
             ):
                 yield
         finally:
-            self.observer.is_paused = False
+            torch.backends.cudnn.enabled, self.observer.is_paused = was_cudnn_enabled, False
 
     def _warn_of_withheld_tables(self, cause: str) -> None:
         if not self._has_warned:
@@ -274,16 +276,16 @@ def _split_records(batch: ObservedBatch, indices: list[int]) -> list[_Record]:
         return []
     shapes = tuple(leaf.shape[1:] if has_records(leaf) else None for leaf in batch.leaves)
     columns = [leaf[indices].split(1) if has_records(leaf) else [leaf] * len(indices) for leaf in batch.leaves]
-    signature = batch.function, batch.structure, shapes
-    return [_Record(signature, list(leaves)) for leaves in zip(*columns, strict=True)]
+    signature = str((id(batch.function), batch.structure, shapes))
+    return [_Record(signature, batch.function, batch.structure, list(leaves)) for leaves in zip(*columns, strict=True)]
 
 
-def _sum_scores(signature: tuple[Any, ...], records: list[list[Any]]) -> torch.Tensor:
+def _sum_scores(records: list[_Record]) -> torch.Tensor:
     """A single record is repeated, since a module may squeeze the dimension of the batch."""
-    function, structure, _ = signature
-    columns = zip(*(records if len(records) > 1 else 2 * records), strict=True)
+    _, function, structure, _ = records[0]
+    columns = zip(*(record.leaves for record in (records if len(records) > 1 else 2 * records)), strict=True)
     arguments, keywords = tree_unflatten([torch.cat(c) if has_records(c[0]) else c[0] for c in columns], structure)
-    with use_evaluation_mode(function) if getattr(function, "training", False) else contextlib.nullcontext():
+    with use_evaluation_mode(function) if isinstance(function, torch.nn.Module) else contextlib.nullcontext():
         scores = find_scores(call_uncompiled(functools.partial(function, *arguments, **keywords)))
     if scores is None or len(scores) != max(2, len(records)):
         raise ValueError("the result has no differentiable score for each record")
