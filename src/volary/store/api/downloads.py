@@ -20,6 +20,9 @@ USABLE_LINK_RATE = 110_000_000
 MIN_RATE = 40_000_000
 
 _SLICE_SIZE = 64 * 1024
+_MAX_SLICES_PER_WRITE = 4
+_MAX_ROUND_SECONDS = 0.5
+"""A write takes several slices, which saves CPU time, if every download still gets one within this time."""
 _BURST_SECONDS = 0.05
 _SLICES_PER_ITERATION = 32
 """With `_BURST_SECONDS`, it sustains MIN_RATE while a busy event loop takes up to 50 ms per iteration."""
@@ -55,9 +58,11 @@ class DownloadPacer:
             unsent_size = len(data)
             response, body = _create_response(request, data)
             await response.prepare(request)
-            for offset in range(0, len(body), _SLICE_SIZE):
-                part = body[offset : offset + _SLICE_SIZE]
-                self._queue.cost_per_second = self._get_rate()
+            while body:
+                rate = self._queue.cost_per_second = self._get_rate()
+                slice_count = int(rate * _MAX_ROUND_SECONDS / self._total_count / _SLICE_SIZE)
+                size = _SLICE_SIZE * max(1, min(slice_count, _MAX_SLICES_PER_WRITE))
+                part, body = body[:size], body[size:]
                 await self._queue.acquire_share(member_id, len(part))
                 unsent_size -= len(part)
                 await response.write(part)

@@ -32,7 +32,7 @@ from volary.store.ledger.membership import Membership
 from volary.store.peers.rate_meter import RateMeter
 
 HEARTBEAT_INTERVAL = 0.4
-MAX_QUEUED_BYTES_PER_PEER = 32 * 2**20
+MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
 MAX_PUSH_BYTES = 2**20
 PUSH_CONCURRENCY = 4
 LARGE_PUSH_CONCURRENCY = 12
