@@ -31,6 +31,8 @@ _ADDRESS_STAGGER_SECONDS = 0.25
 _MAX_HANDSHAKE_SECONDS = 3600.0
 """The caller's timeout ends a handshake."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_FIRST_WRITE_SIZE = 2**16
+"""This much of the body is copied behind the header, so that a small request takes one write."""
 _WRITE_SIZE = 2**18
 """TLS never holds an encrypted copy of a whole large body."""
 _REQUEST_TARGET = re.compile(r"[!-~]+")
@@ -75,7 +77,7 @@ class Connection(asyncio.Protocol):
             fields = {"Host": self._host, **headers}
             if body or method != "GET":
                 fields["Content-Length"] = len(self._unsent)
-            self.transport.write(_encode_header(method, path, fields) + self._take_slice())
+            self.transport.write(_encode_header(method, path, fields) + self._take_slice(_FIRST_WRITE_SIZE))
             self._write_body()
             await future
         except BaseException:
@@ -104,13 +106,13 @@ class Connection(asyncio.Protocol):
                 self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
         self.transport.abort()
 
-    def _take_slice(self) -> memoryview:
-        part, self._unsent = self._unsent[:_WRITE_SIZE], self._unsent[_WRITE_SIZE:]
+    def _take_slice(self, size: int) -> memoryview:
+        part, self._unsent = self._unsent[:size], self._unsent[size:]
         return part
 
     def _write_body(self) -> None:
         while self._unsent and not self._is_paused and not self.transport.is_closing():
-            self.transport.write(self._take_slice())
+            self.transport.write(self._take_slice(_WRITE_SIZE))
 
     def pause_writing(self) -> None:
         self._is_paused = True

@@ -48,6 +48,7 @@ _HANDSHAKE_BURST_SECONDS = 2.5
 """A handshake is charged one quantum when it starts, so this allows 50 in progress. A member's is refunded."""
 _MAX_HANDSHAKE_CPU_SECONDS = 3 * _QUANTUM_SECONDS
 _NORMAL_HANDSHAKE_SECONDS = 1.0
+_PLAINTEXT_BUFFER_SIZE = 512 * 1024
 _MAX_UNSENT_BYTES = 128 * 1024
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. A Python that was built with old headers, such as conda-forge's, lacks the constant."""
@@ -80,6 +81,8 @@ class Connections:
             _ANONYMOUS_CPU_SHARE, _QUANTUM_SECONDS, _HANDSHAKE_BURST_SECONDS, _HANDSHAKES_PER_ITERATION
         )
         self.interim_responses = InterimResponses(self.member_queue.has_backlog, should_keep_clients)
+        self.plaintext_buffer = memoryview(bytearray(_PLAINTEXT_BUFFER_SIZE))
+        """Without one, the TLS layer allocates 256 KiB for each record. It is emptied before the next read."""
         self.handshakes: set[asyncio.Task[None]] = set()
         self._by_address: dict[str, list[Connection]] = {}
         self._by_member: dict[str, list[Connection]] = {}
@@ -132,7 +135,7 @@ class Connections:
                 del groups[connection.account]
 
 
-class Connection(asyncio.Protocol):
+class Connection(asyncio.BufferedProtocol):
     """The protocol between the TLS layer and aiohttp. `request.transport.get_protocol()` returns it."""
 
     def __init__(self, connections: Connections, create_handler: Callable[[], asyncio.Protocol]) -> None:
@@ -268,7 +271,11 @@ class Connection(asyncio.Protocol):
                 self._handler.data_received(self._early_data)
                 self._early_data = b""
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._connections.plaintext_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data = bytes(self._connections.plaintext_buffer[:nbytes])
         if 0 < self._readable_size <= len(data):
             self._set_deadline(UNADMITTED_TIMEOUT)
         self._readable_size -= len(data)

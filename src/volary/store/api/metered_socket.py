@@ -52,7 +52,7 @@ class MeteredSocket(asyncio.BufferedProtocol):
     def has_tls(self) -> bool:
         return self._tls is not None
 
-    async def start_tls(self, protocol: asyncio.Protocol, context: ssl.SSLContext) -> asyncio.Transport | None:
+    async def start_tls(self, protocol: asyncio.BaseProtocol, context: ssl.SSLContext) -> asyncio.Transport | None:
         """Return the transport of `protocol` after the handshake. `context` creates an `InterceptedSslObject`."""
 
         def insert_below_tls() -> None:

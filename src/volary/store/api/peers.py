@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
-from volary.protocol.blobs import BlobKind
+from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import Count, Hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import ReplicaHealth
@@ -25,6 +25,7 @@ from volary.store.monitoring.contacts import Contacts
 from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
+from volary.store.submit.submission import INLINE_VALIDATION_BYTES
 from volary.store.supervisor import EtcdSupervisor
 
 
@@ -50,6 +51,14 @@ class _ContactsQuery(msgspec.Struct):
 
 class _KindPath(msgspec.Struct):
     kind: BlobKind
+
+
+def _decode_blobs(chunks: list[bytes]) -> list[Blob]:
+    """Raise IntegrityError unless each blob has its name. Joining and hashing release the GIL."""
+    blobs = decode_object(b"".join(chunks), list[Blob])
+    for blob in blobs:
+        verify_blob(blob.kind, blob.name, blob.data)
+    return blobs
 
 
 @dataclass(kw_only=True)
@@ -111,10 +120,12 @@ class PeerApi:
         return await handler(request, caller)
 
     async def _store_blobs(self, request: web.Request, caller: Identity) -> web.Response:
+        chunks = [chunk async for chunk, _ in request.content.iter_chunks()]
         try:
-            blobs = decode_object(await request.content.read(), list[Blob])
+            is_large = sum(map(len, chunks)) > INLINE_VALIDATION_BYTES
+            blobs = await asyncio.to_thread(_decode_blobs, chunks) if is_large else _decode_blobs(chunks)
             for blob in blobs:
-                self.blobs.verify_peer_blob(blob)
+                self.blobs.verify_origin(blob)
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
         # The reserve is for etcd and for the commits that let retention free space.

@@ -67,6 +67,8 @@ class Peers:
         self._transport = Transport(context, REPLICA_DNS_NAME)
         self._push_queues: dict[tuple[str, bool, bool], Batcher[_Push, bool]] = {}
         self._pushes: dict[tuple[str, BlobKind, str], asyncio.Future[bool]] = {}
+        self._bodies: dict[tuple[BlobKind, str], bytes] = {}
+        """Of the requests with one blob, which the pushes to all peers share."""
         self._stall_counts: Counter[str] = Counter()
         self._health: dict[str, ReplicaHealth] = {}
         self._durations: dict[str, deque[float]] = defaultdict(
@@ -162,8 +164,20 @@ class Peers:
         if (queue := self._push_queues[key]).queued_size >= MAX_QUEUED_BYTES_PER_PEER:
             return None
         future = self._pushes[push_key] = queue.enqueue(_Push(blob, self._stall_counts[peer]))
-        future.add_done_callback(lambda _: self._pushes.pop(push_key))
+        future.add_done_callback(lambda _: self._remove_push(*push_key))
         return future
+
+    def _remove_push(self, peer: str, kind: BlobKind, name: str) -> None:
+        del self._pushes[peer, kind, name]
+        if not any((other, kind, name) in self._pushes for other in self.list_peers()):
+            self._bodies.pop((kind, name), None)
+
+    def _encode_blobs(self, blobs: list[Blob]) -> bytes:
+        if len(blobs) > 1:
+            return encode_object(blobs)
+        if (key := (blobs[0].kind, blobs[0].name)) not in self._bodies:
+            self._bodies[key] = encode_object(blobs)
+        return self._bodies[key]
 
     async def _send_pushes(self, peer: str, pushes: list[_Push]) -> list[bool]:
         stall_count, is_stored = self._stall_counts[peer], False
@@ -188,7 +202,7 @@ class Peers:
             or not _is_large(blob)
             or not await post_body(f"confirmations/{blob.kind}/{blob.name}", b"")
         ]
-        return not unconfirmed_blobs or await post_body("blobs", encode_object(unconfirmed_blobs))
+        return not unconfirmed_blobs or await post_body("blobs", self._encode_blobs(unconfirmed_blobs))
 
     async def send_heartbeats(self) -> None:
         """Start a health check of each peer that has none in flight, so that a silent peer delays no other."""

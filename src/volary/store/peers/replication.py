@@ -72,6 +72,10 @@ class ReplicatedBlobs:
     def verify_peer_blob(self, blob: Blob) -> None:
         """Raise IntegrityError unless `blob` may be stored. No other check precedes the step's use of an update."""
         verify_blob(blob.kind, blob.name, blob.data)
+        self.verify_origin(blob)
+
+    def verify_origin(self, blob: Blob) -> None:
+        """The part of `verify_peer_blob` that is not thread-safe."""
         if blob.kind is BlobKind.UPDATE:
             self._verify_origin(blob)
 
