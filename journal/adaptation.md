@@ -95,6 +95,23 @@ Tuning seed 9500, `payments` with 30 banks after 400 s, mean of 15 banks. *Mixed
 
 The cap and the slope look free at a rate of 1%, and only move the loss to lower rates. A flat limit of one point lost 20 points of foreign recall in the unit test, which has about 60 held-out frauds.
 
+On `issuers` (13 banks), the new limit gained 1.9 points of AUPRC and 0.7 of the mixed one, and lost 4.5 of foreign recall. For `mlp` on five of its banks, it gained 1.7 and 1.0, and lost 2.
+From an untrained version on ULB (nine runs), the mean AUPRC rose from 0.657 to 0.683, against 0.796 for the trees. The holdout cannot show that harm: the random network has 0.23 to 0.46 there, and 0.02 later.
+
+### What still limits a new pattern
+In a run on seed 9520, now with `--sample`, the two followers promoted all 19 candidates, and had the pattern's versions within four minutes. With `--gains-only`, one took 11 minutes and the other never did.
+But the head's recall at the largest bank was 25% after one minute and 21% after 15, so my guess above, the annealed rate, was wrong. After five minutes it was 70 to 84% at the three banks that labelled the pattern, and 12 to 54% at five others.
+
+The cause is a column that identifies the bank. Giving another bank's pattern records the `card_product` of a labelling bank raised their recall from 12 to 51%, 13 to 47% and 35 to 87%. No other category changed it by over 2 points.
+Recent records get the identifiers of other records, but of the same bank, and columns with few values are left alone.
+
+On one central model (two seeds), hiding each category of the newest records' copies with probability 1/2 raised the recall at the other banks from 31 to 47% and from 29 to 37%, at the same AUPRC. It is not built:
+the privacy filter recognises those copies by their equal values, so the hiding belongs in the batch sampler, and it has not been tried under the aggregation rule.
+
+## Results with the earlier blend
+100 banks after 900 s, `payments` and `issuers`, seeds 910 and 911, with no attackers, sign flippers and false labels aimed at one bank. Of the banks, 91 to 100% held the floor, and 90 to 100% by records. The ten largest were 4.7 to 8.8 points
+above their LightGBM, and foreign recall was 53 to 75%. The targeted bank lost at most 2.1 points (4.3 on the tuning seed). With `mlp` on 30 banks (seed 950), 81 to 85% held the floor.
+
 ## PyTorch modules
 The components and the blend are the reference model's. The trees read the module's own inputs, so a user writes no second feature pipeline. A second
 network as the local model was 1.4 to 2 points behind the trees in the first table. Privacy is marked on submodules, not on tensors, because
