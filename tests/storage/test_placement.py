@@ -36,6 +36,23 @@ def test_coverage_equals_a_count_per_slice():
         assert list_slices(select_covered(masks, copy_count)) == expected
 
 
+def test_scans_that_skip_durable_updates_equal_a_count_per_slice():
+    rng, holdings, node_ids, update_ids = random.Random(0), Holdings(0b11, 9), "abcde", ["x", "y"]
+    for _ in range(3000):
+        if (choice := rng.random()) < 0.9:
+            holdings.apply_changes(rng.choice(node_ids), {rng.choice(update_ids): rng.choice([0, 1, 2, 3, 3, 3])}, 0.0)
+        elif choice < 0.97:
+            holdings.remove_node(rng.choice(node_ids))
+        else:
+            holdings.remove_update(rng.choice(update_ids))
+        copy_count, included_ids = rng.randint(1, 3), rng.sample(node_ids, rng.randint(2, 5))
+        covered = [
+            select_covered([holdings.get_mask(key, name) for key in included_ids], copy_count) for name in update_ids
+        ]
+        expected = {name: 0b11 & ~mask for name, mask in zip(update_ids, covered, strict=True) if mask != 0b11}
+        assert holdings.find_scarce_slices(update_ids, copy_count, included_ids) == expected
+
+
 def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
     holdings = Holdings(0b11, max_update_count=2)
     for _ in range(3):

@@ -38,7 +38,7 @@ from volary.store.shards.calls import StorageCalls
 from volary.store.submit.uploads import Uploads
 
 _ROSTER_NAME = "gateway-roster"
-_DOWNLOAD_SHARE = 1 / 3
+_DOWNLOAD_SHARE = 1 / 4
 _INITIAL_UPLOAD_SHARE = 1 / 4
 """Of the link. Each uploaded byte causes almost three more between the nodes."""
 _MAINTENANCE_INTERVAL = 0.5

@@ -62,6 +62,7 @@ class StorageNode:
         self.log.measure_free_space()
         send_health(self._channel, self.get_health())
         await self.sessions.end_idle_sessions()
+        await self.sessions.start_spare_child()
 
 
 async def run_storage_node(

@@ -18,11 +18,12 @@ from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import get_full_mask, select_pieces
 from volary.store.shards.calls import StorageCalls
 
-MIN_SLOW_SECONDS = 2.0
+MIN_SLOW_SECONDS = 5.0
 """A replacement sends the slices again, and the step then copies them to their usual holder."""
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
-_SLOW_PENALTY_SECONDS = 5.0
+_SLOW_PENALTY_SECONDS = 15.0
+_STRAGGLER_GRACE_SECONDS = 1.5
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +60,7 @@ class Scatter:
         """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
 
         Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault. The
-        last two count from half of MIN_SLOW_SECONDS on, so that the uploads slow down before they are replaced.
+        last two count after _STRAGGLER_GRACE_SECONDS, so that the uploads slow down before they are replaced.
         """
         sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
         writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
@@ -84,15 +85,17 @@ class Scatter:
                     self._suspend_node(node_id, 0.0)
             now = time.monotonic()
             if not done:
+                # While one node is replaced, each slice keeps two usual holders, and the step waits for no copy.
                 for node_id, _ in writes.values():
-                    self._suspend_node(node_id, _SLOW_PENALTY_SECONDS)
-                start_time, slow_time = now, math.inf
+                    if self._probe_times.keys() <= self._down_ids or now - first_time >= 2 * MIN_SLOW_SECONDS:
+                        self._suspend_node(node_id, _SLOW_PENALTY_SECONDS)
+                start_time, slow_time = now, now + MIN_SLOW_SECONDS
             elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
                 typical_seconds = typical_seconds or now - start_time
         for write in writes:
             write.cancel()
-        return max(typical_seconds, time.monotonic() - first_time - MIN_SLOW_SECONDS / 2)
+        return max(typical_seconds, time.monotonic() - first_time - _STRAGGLER_GRACE_SECONDS)
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
         """Slow nodes are used if the others are too few."""

@@ -5,8 +5,10 @@ deleted only after a majority of the replicas has released it since this node la
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
+import mmap
 import operator
 import secrets
 import shutil
@@ -16,8 +18,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeAlias
 
-from msgspec.structs import replace
-
 from volary.codec.layout import Layout
 from volary.codec.slicing import MAX_SLICE_COUNT
 from volary.concurrency import Batcher, Notifier
@@ -25,7 +25,7 @@ from volary.protocol.encoding import Buffer, append_object, compute_hash, decode
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.storage import Bundle
 from volary.protocol.update import compute_signature_checksum
-from volary.store.blobs.payload_log import Location, PayloadLog, read_envelope_into
+from volary.store.blobs.payload_log import Location, PayloadLog, get_segment_path, read_envelope_into
 from volary.store.shards.bundles import get_bundle_mask, merge_bundles, select_pieces, verify_pieces
 from volary.store.shards.calls import count_bundle_bytes
 
@@ -70,13 +70,11 @@ def _decode_record(layout: Layout, name: str, record: Buffer, mask: int = -1) ->
     key = _encode_key(verify_pieces(layout, selected), get_bundle_mask(layout, bundle))
     if compute_hash(key) != name or record[: _KEY.size] != key:
         raise IntegrityError(f"record {name} holds other slices than its name states")
-    if 2 * len(selected.pieces) < len(bundle.pieces):  # A view would keep the whole record in memory.
-        return replace(selected, pieces=[(index, memoryview(bytes(piece))) for index, piece in selected.pieces])
     return selected
 
 
 def read_records(directory: Path, layout: Layout, records: Records, mask: int) -> Bundle | None:
-    """Return the intact slices in `mask` of one update's `records`. Any process may call it."""
+    """Return the intact slices in `mask` of one update's `records`."""
     bundles: list[Bundle] = []
 
     def decode_record(name: str, record: Buffer) -> None:
@@ -85,6 +83,28 @@ def read_records(directory: Path, layout: Layout, records: Records, mask: int) -
     for name, location in records:
         read_envelope_into(directory, name, location, bytearray(location.size), verify_record=decode_record)
     return merge_bundles(bundles) if bundles else None
+
+
+def map_records(directory: Path, layout: Layout, updates: Iterable[Records], mask: int) -> list[Bundle | None]:
+    """Like `read_records` for each update, with views of the page cache instead of copies.
+
+    A read error raises SIGBUS, so only a process that may die can call it.
+    """
+
+    @functools.cache
+    def map_segment(segment: int) -> memoryview:
+        with get_segment_path(directory, segment).open("rb", buffering=0) as file:
+            return memoryview(mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ))
+
+    def map_update(records: Records) -> Bundle | None:
+        bundles = []
+        for name, location in records:
+            with contextlib.suppress(FileNotFoundError, ValueError, IntegrityError):  # ValueError: the file is empty.
+                record = map_segment(location.segment)[location.offset : location.offset + location.size]
+                bundles.append(_decode_record(layout, name, record, mask))
+        return merge_bundles(bundles) if bundles else None
+
+    return list(map(map_update, updates))
 
 
 @dataclass(slots=True)

@@ -9,7 +9,6 @@ import contextlib
 import signal
 import sys
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -22,8 +21,8 @@ from volary.codec.layout import Layout
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import Buffer, decode_object, encode_object
 from volary.protocol.placement import list_slices
-from volary.protocol.storage import Bundle, StepContext
-from volary.storage.slice_log import Records, read_records
+from volary.protocol.storage import StepContext
+from volary.storage.slice_log import Records, map_records
 from volary.store.commit.step_process import LENGTH_SIZE, encode_message, kill_process
 from volary.store.shards.bundles import get_bundle_mask
 
@@ -108,13 +107,12 @@ def _compute_rounds(start: StepStart) -> RoundResult:
     """Return only if the step cannot continue."""
     layout, exchange = Layout(start.tensor_shapes), _PipeExchange(start.mask)
 
-    def read_update(records: Records) -> Bundle | None:
-        bundle = read_records(Path(start.directory), layout, records, start.mask)
-        return bundle if bundle and not start.mask & ~get_bundle_mask(layout, bundle) else None
-
-    with ThreadPoolExecutor(start.thread_count) as executor:
-        results = executor.map(read_update, (records for _, records in start.records))
-        bundles = {name: bundle for (name, _), bundle in zip(start.records, results, strict=True) if bundle}
+    results = map_records(Path(start.directory), layout, (records for _, records in start.records), start.mask)
+    bundles = {
+        name: bundle
+        for (name, _), bundle in zip(start.records, results, strict=True)
+        if bundle and not start.mask & ~get_bundle_mask(layout, bundle)
+    }
     if missing_ids := [name for name, _ in start.records if name not in bundles]:
         return RoundResult(error=f"the node lacks slices of {len(missing_ids)} updates", missing_ids=missing_ids)
     headers = {name: bundle.header for name, bundle in bundles.items()}

@@ -19,8 +19,10 @@ from volary.storage.step_process import StepChild, StepStart
 
 IDLE_SECONDS = 10.0
 """A session holds its slices in memory. A replica that comes back later has it computed again."""
-_MAX_IDLE_CHILD_COUNT = 3
-_MAX_SMALL_OUTPUT_BYTES = 16 * 1024
+_MAX_IDLE_CHILD_COUNT = 4
+_MIN_BUSY_UPDATE_COUNT = 256
+"""A node that holds this many keeps a child ready for a takeover, since starting one takes a second."""
+_MAX_SMALL_OUTPUT_BYTES = 96 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -74,6 +76,10 @@ class StepSessions:
         cutoff = time.monotonic() - IDLE_SECONDS
         idle_sessions = [item for item in self._sessions if max(item.call_times.values(), default=cutoff) <= cutoff]
         await cancel_tasks(map(self._sessions.pop, idle_sessions))
+
+    async def start_spare_child(self) -> None:
+        if not self._idle_children and len(self._log) >= _MIN_BUSY_UPDATE_COUNT:
+            self._idle_children.append(await StepChild.start())
 
     async def advance_step(self, replica_id: str, call: StepCall) -> StepProgress:
         """Wait up to HOLD_SECONDS for the outputs. Raise UnavailableError if the step has failed."""
@@ -132,9 +138,17 @@ class StepSessions:
         start = StepStart(
             str(self._log.directory), self._layout.tensor_shapes, self._thread_count, session.mask, records
         )
-        result = await child.run_round(start)
-        while result.error is None:
-            session.publish_outputs(result.outputs)
-            result = await child.run_round(await session.inputs.get())
+        message: StepStart | bytes = start
+        seconds: list[float] = []
+        try:
+            while True:
+                start_time, result = time.monotonic(), await child.run_round(message)
+                seconds.append(round(time.monotonic() - start_time, 2))
+                if result.error is not None:
+                    break
+                session.publish_outputs(result.outputs)
+                message = await session.inputs.get()
+        finally:
+            logger.info("session ended", extra={"slice_count": session.mask.bit_count(), "seconds": seconds})
         await self._log.verify_updates(result.missing_ids)
         return result.error

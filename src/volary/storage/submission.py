@@ -16,13 +16,12 @@ from volary.concurrency import Batcher, cancel_tasks, retrieve_exception
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Signed
-from volary.protocol.storage import MAX_BATCH_SIZE, Bundle, Registration, RegistrationResult
+from volary.protocol.storage import ADMISSION_HOLD_SECONDS, MAX_BATCH_SIZE, Bundle, Registration, RegistrationResult
 from volary.protocol.update import compute_slice_root, compute_update_id
 from volary.retry import retry_operation
 from volary.storage.admission import UploadPacer
 from volary.storage.scatter import Scatter
 from volary.store.shards.bundles import create_bundle
-from volary.store.submit.submission import RESPONSE_SECONDS
 
 MAX_SAVE_COUNT = 256
 """Updates that are received and not yet acknowledged. It bounds the memory while the replicas are slow."""
@@ -30,6 +29,8 @@ ADMISSION_SECONDS = 10.0
 """A trainer asks with an empty body first. The upload that follows within this time needs no second admission."""
 SAVE_TIMEOUT_SECONDS = 20.0
 
+_UPLOAD_HOLD_SECONDS = 1.5
+"""Below a trainer's stall timeout, after which it would upload again elsewhere."""
 _REGISTRATION_CONCURRENCY = 8
 _REGISTRATION_RETRY_SECONDS = 5.0
 
@@ -61,13 +62,14 @@ class StorageSubmissions:
     ) -> Signed:
         """Return the acknowledgement. The caller has verified that `update_id` is that of `admission.header`."""
         trainer = admission.header.trainer
+        hold_seconds = ADMISSION_HOLD_SECONDS  # The trainer expects that of a request without a body.
         if (task := self._find_save(update_id, trainer)) is None:
             if acknowledgement := await self._admit_upload(update_id, admission):
                 return acknowledgement
-            payload = await receive_payload()
+            payload, hold_seconds = await receive_payload(), _UPLOAD_HOLD_SECONDS
             self._admissions.pop(trainer, None)
             task = self._find_save(update_id, trainer) or self._start_save(update_id, admission, payload)
-        await asyncio.wait([task], timeout=RESPONSE_SECONDS)
+        await asyncio.wait([task], timeout=hold_seconds)
         if not task.done():
             raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
         return task.result()

@@ -50,6 +50,10 @@ class Location(msgspec.Struct, frozen=True, array_like=True):
     size: int
 
 
+def get_segment_path(directory: Path, segment: int) -> Path:
+    return directory / f"{segment}.log"
+
+
 def read_envelope_into(
     directory: Path,
     update_id: str,
@@ -102,7 +106,7 @@ class PayloadLog:
         self._active_size = 0
 
     def _get_path(self, segment: int) -> Path:
-        return self.directory / f"{segment}.log"
+        return get_segment_path(self.directory, segment)
 
     def _resume_scan(self, segment: int) -> OSError | None:
         """Return the read error that left the scan incomplete, if any."""

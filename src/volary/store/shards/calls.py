@@ -27,8 +27,10 @@ STALL_SECONDS = 3.0
 CALL_TIMEOUT_SECONDS = 60.0
 """Ends a response that trickles."""
 
-_PUSH_CONCURRENCY = 1
-"""Bundles then form batches, and the connection stays past TCP's slow start."""
+_PUSH_STALL_SECONDS = 2.0
+"""Every upload waits this long when a node fails."""
+_PUSH_CONCURRENCY = 2
+"""One connection sends while the other waits for its answer. With more, bundles would not form batches."""
 _MAX_PUSH_BYTES = 4 * 2**20
 
 
@@ -97,7 +99,7 @@ class StorageCalls:
     async def _send_bundles(self, node_id: str, pushes: list[list[Bundle]]) -> list[bool]:
         bundles = [bundle for push in pushes for bundle in push]
         try:
-            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool)] * len(pushes)
+            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool, _PUSH_STALL_SECONDS)] * len(pushes)
         except UnavailableError:
             return [False] * len(pushes)
 

@@ -21,6 +21,8 @@ class Holdings:
         self.change_times: dict[str, float] = {}
         """By update ID: when a node last reported it."""
         self._reporter_counts: Counter[str] = Counter()
+        self._durable_ids: set[str] = set()
+        """Some of the updates for which `is_durable` holds. Most scans skip them."""
 
     def apply_changes(self, node_id: str, masks: Mapping[str, int], now: float) -> None:
         node_masks = self.masks.setdefault(node_id, {})
@@ -28,10 +30,13 @@ class Holdings:
             if name in node_masks or len(node_masks) < self._max_update_count:
                 update_id = sys.intern(name)
                 self._reporter_counts[update_id] += update_id not in node_masks
+                if node_masks.get(update_id, 0) & ~mask:
+                    self._durable_ids.discard(update_id)
                 node_masks[update_id], self.change_times[update_id] = mask & self.full_mask, now
 
     def remove_node(self, node_id: str) -> None:
         for update_id in self.masks.pop(node_id, {}):
+            self._durable_ids.discard(update_id)
             self._reporter_counts[update_id] -= 1
             if not self._reporter_counts[update_id]:
                 del self.change_times[update_id], self._reporter_counts[update_id]
@@ -40,6 +45,7 @@ class Holdings:
         """Return the nodes that had reported it."""
         self.change_times.pop(update_id, None)
         self._reporter_counts.pop(update_id, None)
+        self._durable_ids.discard(update_id)
         return [node_id for node_id, masks in self.masks.items() if masks.pop(update_id, None) is not None]
 
     def is_corroborated(self, update_id: str) -> bool:
@@ -53,12 +59,19 @@ class Holdings:
         self, update_ids: Collection[str], copy_count: int, node_ids: Collection[str] | None = None
     ) -> dict[str, int]:
         """Return, by update that has any, the slices with under `copy_count` copies on `node_ids` (default: all)."""
+        included_ids = self.masks.keys() if node_ids is None else self.masks.keys() & node_ids
+        if copy_count + len(self.masks) - len(included_ids) <= COPY_COUNT:
+            unknown_ids = [update_id for update_id in update_ids if update_id not in self._durable_ids]
+            update_ids = self._scan_updates(unknown_ids, COPY_COUNT, self.masks)
+            self._durable_ids.update(set(unknown_ids).difference(update_ids))
+        return self._scan_updates(update_ids, copy_count, included_ids)
 
+    def _scan_updates(self, update_ids: Collection[str], copy_count: int, node_ids: Iterable[str]) -> dict[str, int]:
         @functools.cache  # Most updates have the same masks.
         def select_scarce(*masks: int | None) -> int:
             return self.full_mask & ~select_covered(filter(None, masks), copy_count)
 
-        inventories = [masks for key, masks in self.masks.items() if node_ids is None or key in node_ids] or [{}]
+        inventories = [self.masks[node_id] for node_id in node_ids] or [{}]
         scarce_masks = map(select_scarce, *(map(masks.get, update_ids) for masks in inventories))
         return {update_id: mask for update_id, mask in zip(update_ids, scarce_masks, strict=True) if mask}
 

@@ -9,12 +9,12 @@ import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from volary.concurrency import Notifier, cancel_tasks
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
-from volary.protocol.placement import AGREEMENT_COUNT, list_slices
+from volary.protocol.placement import AGREEMENT_COUNT, create_mask, list_slices, select_covered
 from volary.protocol.storage import HOLD_SECONDS, OUTPUTS_PATH, STEPS_PATH, StepCall, StepProgress
 from volary.store.shards.nodes import StorageNodes
 
@@ -57,12 +57,14 @@ class Rounds:
         self._masks: dict[str, int] = defaultdict(int)
         """By node: the slices that it computes."""
         self._round_seconds: list[float] = []
+        self._copy_seconds: dict[str, float] = {}
         self._failed_ids: set[str] = set()
         self._workers: list[asyncio.Task[None]] = []
         self._changed = Notifier()
 
     async def aclose(self) -> None:
-        logger.info("rounds ended", extra={"seconds": self._round_seconds})
+        copy_seconds = {node_id: seconds for node_id, seconds in self._copy_seconds.items() if seconds}
+        logger.info("rounds ended", extra={"seconds": self._round_seconds, "copy_seconds": copy_seconds})
         await cancel_tasks([*self._workers, *self._fetches])
 
     async def run_round(self, next_input: bytes) -> list[bytes]:
@@ -77,11 +79,11 @@ class Rounds:
         while True:
             self._start_workers()
             hashes = {index: name for index in self._slices if (name := self._find_agreed_hash(index))}
+            missing = {name: index for index, name in hashes.items() if name not in self._outputs}
+            self._request_outputs(missing)
             if len(hashes) < len(self._slices):
                 self._start_spare_workers([index for index in self._lag_start_times if index not in hashes])
-            elif missing := {name: index for index, name in hashes.items() if name not in self._outputs}:
-                self._request_outputs(missing)
-            else:
+            elif not missing:
                 self._exclude_dissenters(hashes)
                 self._round_seconds.append(round(time.monotonic() - start_time, 2))
                 return [self._outputs[hashes[index]] for index in self._slices]
@@ -98,12 +100,7 @@ class Rounds:
         assignment = self._storage.assign_slices(self._failed_ids)
         if len(assignment) < AGREEMENT_COUNT:
             raise UnavailableError(f"{len(assignment)} storage nodes can compute the step, {AGREEMENT_COUNT} must")
-        required_masks = self._storage.assign_slices(self._failed_ids, AGREEMENT_COUNT)
-        for node_id, mask in assignment.items():
-            required_mask = required_masks.get(node_id, 0)
-            optional_mask = mask & ~required_mask & ~self._masks[node_id]
-            is_worthwhile = optional_mask and self._is_third_worker_worthwhile(node_id, optional_mask)
-            self._start_worker(node_id, mask if is_worthwhile else required_mask)
+        self._start_assigned_workers(assignment)
         for task in (*self._workers, *self._fetches):
             if task.done():
                 task.result()
@@ -112,16 +109,32 @@ class Rounds:
             if worker_ids <= self._votes[index].keys() and not self._find_agreed_hash(index):
                 raise UnavailableError(f"{', '.join(sorted(worker_ids))} disagree about slice {index}")
 
-    def _is_third_worker_worthwhile(self, node_id: str, mask: int) -> bool:
-        """Its copies would delay those that a slice with one holder waits for (journal/storage-throughput.md)."""
+    def _start_assigned_workers(self, assignment: Mapping[str, int]) -> None:
+        """A worker that has many updates to copy starts only for a slice that lacks two others, or that lags.
+
+        Its copies would delay those that the step must wait for (journal/storage-throughput.md).
+        """
+        required_masks, costly_parts = self._storage.assign_slices(self._failed_ids, AGREEMENT_COUNT), []
+        for node_id, mask in assignment.items():
+            usual_mask = mask & self._storage.get_usual_mask(node_id)
+            for part in (usual_mask & ~self._masks[node_id], mask & ~usual_mask & ~self._masks[node_id]):
+                if part and (count := self._count_missing_updates(node_id, part)) > MAX_OPTIONAL_COPY_COUNT:
+                    required_mask = part & required_masks.get(node_id, 0)
+                    costly_parts += [(0, count, node_id, required_mask), (1, count, node_id, part & ~required_mask)]
+                else:
+                    self._start_worker(node_id, part)
+        cutoff = time.monotonic() - LAG_SECONDS / 2
+        late_slices = (index for index, start_time in self._lag_start_times.items() if start_time < cutoff)
+        lagging_mask = create_mask(index for index in late_slices if not self._find_agreed_hash(index))
+        for *_, node_id, part in sorted(costly_parts):
+            if part & (lagging_mask | ~select_covered(map(self._masks.__getitem__, assignment), AGREEMENT_COUNT)):
+                self._start_worker(node_id, part)
+
+    def _count_missing_updates(self, node_id: str, mask: int) -> int:
         if (node_id, mask) not in self._missing_counts:
             held_masks = (self._storage.holdings.get_mask(node_id, name) for name in self._update_ids)
             self._missing_counts[node_id, mask] = sum(bool(mask & ~held_mask) for held_mask in held_masks)
-        cutoff = time.monotonic() - LAG_SECONDS / 2
-        return self._missing_counts[node_id, mask] <= MAX_OPTIONAL_COPY_COUNT or any(
-            mask >> index & 1 and start_time < cutoff and not self._find_agreed_hash(index)
-            for index, start_time in self._lag_start_times.items()
-        )
+        return self._missing_counts[node_id, mask]
 
     def _start_worker(self, node_id: str, mask: int) -> None:
         if added_mask := mask & ~self._masks[node_id]:
@@ -160,7 +173,9 @@ class Rounds:
     async def _run_worker(self, node_id: str, mask: int) -> None:
         sent_count, answered_count, keep_alive_time = 0, 0, 0.0
         try:
+            start_time = time.monotonic()
             await self._provide_slices(node_id, mask)
+            self._copy_seconds[node_id] = round(time.monotonic() - start_time, 1)
             while node_id not in self._failed_ids:
                 if (input_count := len(self._inputs)) == answered_count and time.monotonic() < keep_alive_time:
                     await self._changed.wait(HOLD_SECONDS)
@@ -169,7 +184,8 @@ class Rounds:
                 progress = await self._storage.calls.call_node(node_id, STEPS_PATH, call, StepProgress)
                 if progress.input_count < input_count and sent_count == 0:
                     raise UnavailableError(f"it has {progress.input_count} inputs after it was sent {input_count}")
-                sent_count = input_count if progress.input_count >= input_count else 0
+                # A replica that is behind another does not send the inputs that the node has from that one.
+                sent_count = progress.input_count if progress.input_count >= input_count else 0
                 if progress.output_hashes and input_count == len(self._inputs):
                     answered_count, keep_alive_time = input_count, time.monotonic() + _KEEP_ALIVE_SECONDS
                     self._record_votes(node_id, mask, progress)
