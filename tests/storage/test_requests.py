@@ -141,6 +141,28 @@ async def test_a_slow_node_is_replaced_for_its_slices(tmp_path, monkeypatch):
             await entry.scatter.store_bundle(bundle)
 
 
+async def test_one_failed_request_ends_every_push_to_its_node(tmp_path):
+    async with ShardedCluster(tmp_path, 1) as cluster:
+        calls, has_failed, request_count = cluster.nodes[0].calls, asyncio.Event(), 0
+
+        async def fail_first_call(*_):
+            nonlocal request_count
+            request_count += 1
+            await (has_failed if request_count == 1 else asyncio.Event()).wait()
+            raise UnavailableError("injected")
+
+        calls.call_node = fail_first_call
+        header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
+        bundle = create_bundle(cluster.layout, header, sign_update(cluster, header), payload)
+        pushes = []
+        for count in (1, 2, 2):  # The third push is queued.
+            pushes.append(calls.push_bundle(cluster.get_node_id(0), bundle))
+            await wait_until(lambda count=count: request_count == count)
+        has_failed.set()
+        await wait_until(lambda: all(push.done() for push in pushes))
+        assert not any(push.result() for push in pushes)
+
+
 async def test_downloads_come_from_the_nodes_and_survive_false_bytes(tmp_path):
     async with ShardedCluster(tmp_path, 3) as cluster:
         await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))

@@ -73,6 +73,7 @@ class Scatter:
                     sent_masks[node_id] |= added_mask
                     write = self._calls.push_bundle(node_id, select_pieces(bundle, added_mask))
                     writes[write] = node_id, added_mask
+                    start_time, slow_time = time.monotonic(), math.inf
             timeout = None if slow_time == math.inf else slow_time - time.monotonic()
             done, _ = await asyncio.wait(writes, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             for write in done:
@@ -89,7 +90,7 @@ class Scatter:
                 for node_id, _ in writes.values():
                     if self._probe_times.keys() <= self._down_ids or now - first_time >= 2 * MIN_SLOW_SECONDS:
                         self._suspend_node(node_id, _SLOW_PENALTY_SECONDS)
-                start_time, slow_time = now, now + MIN_SLOW_SECONDS
+                slow_time = now + MIN_SLOW_SECONDS
             elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
                 typical_seconds = typical_seconds or now - start_time

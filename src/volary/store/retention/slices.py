@@ -15,7 +15,7 @@ from volary.store.shards.nodes import StorageNodes
 
 ABANDONED_SECONDS = 120.0
 """An update that is neither pending nor committed this long after a node last stored it is released."""
-_MAX_REPAIR_COUNT = 2 * MAX_BATCH_SIZE
+_MAX_REPAIR_COUNT = MAX_BATCH_SIZE
 """Updates of which one node gets a third copy in one pass."""
 _SCAN_CHUNK_SIZE = 2048
 
@@ -85,7 +85,7 @@ class SliceMaintenance:
         masks = await self._find_scarce_slices(list(self._versions), None)
         self._retained_count = len(masks)
         if masks and self._is_repairer():
-            sample = random.sample(list(masks.items()), min(len(masks), 2 * _MAX_REPAIR_COUNT))
+            sample = random.sample(list(masks.items()), min(len(masks), 4 * _MAX_REPAIR_COUNT))
             self._start_repairs("retained", sample, COPY_COUNT, len(sample))
 
     async def _find_scarce_slices(self, update_ids: list[str], node_ids: Collection[str] | None) -> dict[str, int]:

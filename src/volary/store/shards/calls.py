@@ -7,6 +7,7 @@ is that node's own statement. A returned bundle is verified.
 import asyncio
 import functools
 import ssl
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
@@ -23,12 +24,11 @@ from volary.store.shards.bundles import check_update_limits, verify_pieces
 
 T = TypeVar("T")
 
-STALL_SECONDS = 3.0
+STALL_SECONDS = 2.0
+"""Every upload, and the step, waits this long for a node that has failed."""
 CALL_TIMEOUT_SECONDS = 60.0
 """Ends a response that trickles."""
 
-_PUSH_STALL_SECONDS = 2.0
-"""Every upload waits this long when a node fails."""
 _PUSH_CONCURRENCY = 2
 """One connection sends while the other waits for its answer. With more, bundles would not form batches."""
 _MAX_PUSH_BYTES = 4 * 2**20
@@ -55,6 +55,7 @@ class StorageCalls:
         self._verifier = verifier
         self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=lambda: verifier.chain_id)
         self._pushes: dict[str, Batcher[list[Bundle], bool]] = {}
+        self._open_pushes: dict[str, set[asyncio.Future[bool]]] = defaultdict(set)
 
     async def close(self) -> None:
         for queue in self._pushes.values():
@@ -93,14 +94,21 @@ class StorageCalls:
                 get_size=lambda push: sum(map(count_bundle_bytes, push)),
             )
         future = self._pushes[node_id].enqueue(push := [bundle])
+        self._open_pushes[node_id].add(future)
+        future.add_done_callback(self._open_pushes[node_id].discard)
         future.add_done_callback(lambda _: push.clear())
         return future
 
     async def _send_bundles(self, node_id: str, pushes: list[list[Bundle]]) -> list[bool]:
-        bundles = [bundle for push in pushes for bundle in push]
+        """A failure also ends the node's other pushes, each of which would wait for a stall timeout of its own."""
+        if not (bundles := [bundle for push in pushes for bundle in push]):
+            return [False] * len(pushes)
         try:
-            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool, _PUSH_STALL_SECONDS)] * len(pushes)
+            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool)] * len(pushes)
         except UnavailableError:
+            for future in self._open_pushes[node_id]:
+                if not future.done():
+                    future.set_result(False)
             return [False] * len(pushes)
 
     async def read_bundles(self, node_id: str, masks: Sequence[tuple[str, int]]) -> list[Bundle]:

@@ -23,7 +23,7 @@ _MIN_POLL_SECONDS = 0.08
 """Lets changes form batches on a fast network."""
 _RETRY_SECONDS = 0.5
 _OVERDUE_SECONDS = 1.5
-_ANSWER_TIMEOUT_SECONDS = 2 * STALL_SECONDS
+_ANSWER_TIMEOUT_SECONDS = 3 * STALL_SECONDS
 
 logger = logging.getLogger(__name__)
 
