@@ -14,8 +14,6 @@ from volary.trainer.base import BaseTrainer
 from volary.trainer.parameters import ArrayParameters
 
 _MIN_CENTRAL_BATCH_SIZE = 256
-_MAX_FULL_RATE_WIDTH = 128
-"""A wider model's baseline is better with a lower rate (journal/full-size-runs.md)."""
 
 
 class ReferenceOptimizer(Optimizer):
@@ -61,7 +59,6 @@ class ReferenceModel(Model):
     def create_central_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
         batch_size = max(_MIN_CENTRAL_BATCH_SIZE, self._settings.optimizer.batch_size)
         optimizer = LocalOptimizer(self.network, dataset, rng, OptimizerConfig(name="adam", batch_size=batch_size))
-        optimizer.learning_rate *= min(1.0, _MAX_FULL_RATE_WIDTH / self.network.specification.hidden_widths[0])
         return ReferenceOptimizer(optimizer)
 
     def compute_scores(self, dataset: Dataset) -> FloatArray:
