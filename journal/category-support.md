@@ -89,3 +89,13 @@ What went wrong:
 - The groups' random order was seeded by the batch, so a loop that repeats one batch would have made 100 single records frequent.
 - Hugging Face's mixed precision returns a converted copy of the logits, and a compiled model computes its loss inside the graph. No gradient then reaches the scores, so a keyword `labels` is read.
 - A hand-written table is recognized by the zeros in its gradient, which a penalty in the loss removes. That is open.
+
+## Independent test of the probe
+A model that had not written it ran 28 loops against a store, each with and without `augment_batch`, on a table with 40 rows of one fraud each.
+
+| Loop | Result | Now |
+|---|---|---|
+| A scripted or traced `Embedding`, of which a batch reads over half the rows | All 40 rows were released | The class name identifies the layer |
+| A dataclass or `UserDict` as the batch or the output | No row was released, with a warning | Their attributes are flattened |
+| The first output does not read the table | No row, and no warning | A warning |
+| Label smoothing of 0.1 without `augment_batch` | 22 of the 40 rows were released | Open: the gradient's sign is not the label, and the scale of the loss is unknown |

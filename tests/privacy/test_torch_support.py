@@ -1,6 +1,8 @@
 import contextlib
 import copy
+import dataclasses
 import pickle
+from collections import UserDict
 
 import numpy as np
 import pytest
@@ -116,6 +118,58 @@ def test_module_inside_a_compiled_function_needs_announced_batches(is_announced,
 def test_scripted_module_is_guarded():
     scripted = torch.jit.script(model := Network())
     assert list_released_rows(model, create_loss(scripted)) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("is_traced", [False, True])
+def test_scripted_embedding_is_guarded_if_a_batch_reads_most_rows(is_traced):
+    model = Network()
+    model.table, model.norm = nn.Embedding(RARE + 1, 2), nn.Identity()
+    scripted = torch.jit.trace(model, create_batch()[0], check_trace=False) if is_traced else torch.jit.script(model)
+    assert list_released_rows(scripted) == SUPPORTED_ROWS
+
+
+@dataclasses.dataclass(frozen=True)
+class Container:
+    data: dict
+
+
+@pytest.mark.parametrize("container_class", [Container, UserDict])
+def test_batch_and_output_may_be_objects(container_class):
+    class ObjectNetwork(Network):
+        def forward(self, batch):
+            assert type(batch) is container_class
+            return container_class({"scores": super().forward(*batch.data["features"])})
+
+    model = ObjectNetwork()
+    compute_loss = create_loss(lambda *features: model(container_class({"features": features})).data["scores"])
+    assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
+
+
+def test_table_that_the_first_score_does_not_read_is_reported(caplog):
+    class TwoHeads(Network):
+        def forward(self, amounts, merchants):
+            return amounts * self.norm.weight[0], super().forward(amounts, merchants)
+
+    model = TwoHeads()
+    assert list_released_rows(model, create_loss(lambda *features: sum(model(*features)))) == []
+    assert "does not depend on ['table.weight']" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "is_announced",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="inferred labels"))],
+)
+def test_legitimate_records_are_no_frauds_under_label_smoothing(is_announced, caplog):
+    """A score below the smoothed target has the gradient of a fraud."""
+    model, features = Network(), (torch.linspace(-9, -8, 4000), torch.arange(400).repeat(10))
+    model.table, model.norm = nn.Embedding(400, 2), nn.Identity()
+    with open_guard(model) as guard:
+        if is_announced:
+            guard.observer.announce_batch(model, features, features, torch.zeros(4000))
+        create_loss(model)(features, torch.full((4000,), 0.05)).backward()
+        for _ in range(4):
+            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((400, 2), np.float32)})
+    assert update["table"].mean() < 0.05 and not caplog.text
 
 
 class Wrapper(nn.Module):

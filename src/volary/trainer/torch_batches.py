@@ -6,14 +6,15 @@ One hook of the process sees each call of a module that holds a watched tensor a
 
 import functools
 import warnings
-from collections import deque
+from collections import UserDict, deque
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, is_dataclass
+from types import SimpleNamespace
 from typing import Any
 
 import torch
 from torch.nn.modules.module import register_module_forward_hook
-from torch.utils._pytree import TreeSpec, tree_flatten, tree_leaves
+from torch.utils._pytree import TreeSpec, register_pytree_node, tree_flatten, tree_leaves, tree_map
 from torch.utils.hooks import RemovableHandle
 
 from volary.trainer.torch_modules import remove_wrappers
@@ -37,6 +38,31 @@ class ObservedBatch:
     """Negative for a fraud, and positive for a legitimate record."""
     is_superseded: bool = False
     """A module around `function` has returned scores too."""
+
+
+@dataclass
+class _ObjectNode:
+    """Flattens to the attributes of `value`, and unflattens to a new object of its class."""
+
+    value: Any
+
+
+def _wrap_objects(tree: Any) -> Any:
+    """PyTorch treats a dataclass, a `UserDict` and a `SimpleNamespace` as leaves, which would hide their tensors."""
+
+    def wrap_leaf(leaf: Any) -> Any:
+        is_container = is_dataclass(type(leaf)) or isinstance(leaf, UserDict | SimpleNamespace)
+        return _ObjectNode(leaf) if is_container and hasattr(leaf, "__dict__") else leaf
+
+    return tree_map(wrap_leaf, tree)
+
+
+def _create_object(children: Iterable[Any], object_class: Any) -> Any:
+    vars(value := object_class.__new__(object_class)).update(*children)
+    return value
+
+
+register_pytree_node(_ObjectNode, lambda node: ([_wrap_objects(vars(node.value))], type(node.value)), _create_object)
 
 
 class BatchObserver:
@@ -71,7 +97,7 @@ class BatchObserver:
             self._add_batch(batch)
 
     def observe_call(self, module: torch.nn.Module, arguments: Any, keywords: Any, scores: torch.Tensor) -> None:
-        tensors = [leaf for leaf in tree_leaves((arguments, keywords)) if has_records(leaf)]
+        tensors = [leaf for leaf in tree_leaves(_wrap_objects((arguments, keywords))) if has_records(leaf)]
         if not tensors or any(tensor.layout != torch.strided or len(tensor) != len(scores) for tensor in tensors):
             return
         if _needs_other_ranks(module := remove_wrappers(module)):
@@ -139,7 +165,7 @@ def is_eager() -> bool:
 
 def find_scores(output: Any) -> torch.Tensor | None:
     """Return the first differentiable tensor with one logit or probability for each record, or two class logits."""
-    for value in (output,) if isinstance(output, torch.Tensor) else tree_leaves(output):
+    for value in (output,) if isinstance(output, torch.Tensor) else tree_leaves(_wrap_objects(output)):
         if has_records(value) and value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,)):
             return value
     return None
@@ -175,6 +201,6 @@ def _needs_other_ranks(function: Callable[..., Any]) -> bool:
 
 def _create_batch(function: Callable[..., Any], arguments: Any, keywords: Any, hashes: torch.Tensor) -> ObservedBatch:
     """It copies the tensors, since a loop may write the next batch into the same memory."""
-    leaves, structure = tree_flatten((arguments, keywords))
+    leaves, structure = tree_flatten(_wrap_objects((arguments, keywords)))
     copies = [leaf.detach().clone() if isinstance(leaf, torch.Tensor) else leaf for leaf in leaves]
     return ObservedBatch(function, copies, structure, hashes)

@@ -78,6 +78,9 @@ class _Table:
         factors = torch.from_numpy(np.random.default_rng(0).uniform(1, 2, rows.shape[1])).to(rows)
         return (rows @ factors).nonzero()[:, 0].cpu().numpy()
 
+    def has_reads(self) -> bool:
+        return bool(self.group_counts.any() or self._bucket_bits.any())
+
     def add_bucket(self, rows: NDArray[np.int64], bucket: int) -> None:
         self._bucket_bits[rows] |= np.uint32(1 << bucket)
 
@@ -122,11 +125,7 @@ class CategoryGuard:
             for tensor in module.parameters(recurse=False):
                 if id(tensor) not in shared_ids or id(tensor) in self._tables or _is_dense_layer(module):
                     continue
-                if (
-                    isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag)
-                    and tensor.ndim == 2
-                    and tensor.numel()
-                ):
+                if _is_embedding_layer(module) and tensor.ndim == 2 and tensor.numel():
                     self._add_table(tensor, len(tensor))
                 elif tensor not in self._handles and tensor.numel() > 1:
                     self._inspect_gradients(tensor)
@@ -147,6 +146,9 @@ class CategoryGuard:
             self._count_reads()
         for name, table in tables.items():
             table.withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
+        unread_names = [name for name in trained if not tables[name].has_reads()]
+        if unread_names and self._group_count >= _MIN_GROUP_COUNT:
+            self._warn_of_withheld_tables(f"the first score that the module returns does not depend on {unread_names}")
         self._blind_update_count += bool(trained) and not self._batch_count
         if self._blind_update_count > 1:  # The first gradient of a table may precede the first observed batch.
             self._warn_of_withheld_tables(f"no batch of {[*trained]} was observed: pass batches through augment_batch")
@@ -263,6 +265,13 @@ class CategoryGuard:
         if not self._has_warned:
             self._has_warned = True
             logger.warning("updates omit the lookup tables, since %s (docs/privacy.md#category-support)", cause)
+
+
+def _is_embedding_layer(module: torch.nn.Module) -> bool:
+    """A scripted or traced module keeps only the name of its class."""
+    if isinstance(module, torch.jit.ScriptModule):
+        return getattr(module, "original_name", None) in ("Embedding", "EmbeddingBag")
+    return isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag)
 
 
 def _is_dense_layer(module: torch.nn.Module) -> bool:
