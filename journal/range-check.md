@@ -58,6 +58,13 @@ of 12, if that is also 0.7 deviations of the bank's own logarithms and three sta
 
 The simulated levels differ by at most 6, so these figures follow from the limit of 12: a bank whose amounts are a tenth of the sample's would pass in cents. The cashback is now accepted.
 
+### Sentinels
+An independent test (by a model) found that the geometric mean alone refuses ordinary columns: seconds since the last payment with -1 in 70% of the sample and 10% of a bank's records, days with 9999 in 70% and 20%,
+and distances with 60% and 5% foreign payments. The two moments accepted all of them. A change of shares yields no new values and a change of unit does, so a tenth of the bank's magnitudes must now also lie outside the sample's 2nd to 98th percentile,
+on the side of the shift. Those limits are rounded outwards to powers of 2. The share was not tuned. On seed 9700, cents are refused at 99.9% / 99.4%, and the right unit never.
+
+A true level that differs by over 12 times is still refused, and so is a bank whose zeros are rounding residues of about 1e-6.
+
 ## Scope
 
 One day in cents among a year is under any share, so a file of 1,000 values is also judged alone. A partition by a feature is not,

@@ -95,6 +95,15 @@ def test_bank_with_one_common_amount_is_accepted(common_value, share):
     assert not is_refused(np.random.default_rng(0).lognormal(3.8, 1.1, 2000), values)
 
 
+@pytest.mark.parametrize(
+    ("sentinel", "scale", "shares"), [(-1, 250, (0.7, 0.1)), (-1, 250, (0.3, 0.9)), (9999, 0.5, (0.7, 0.2))]
+)
+def test_bank_with_another_share_of_a_sentinel_is_accepted(sentinel, scale, shares):
+    """Such as the time since the last payment, if there was none."""
+    sample, values = (np.where(np.arange(2000) < share * 2000, sentinel, scale * draw_values()) for share in shares)
+    assert not is_refused(sample, values)
+
+
 @pytest.mark.parametrize("factor", [0, 40, 1e6, 1e300])
 def test_column_that_is_far_in_any_unit_is_refused(factor):
     assert is_refused(draw_values("narrow", seed=0), factor * draw_values("narrow"))

@@ -25,7 +25,8 @@ if TYPE_CHECKING:  # `Scorer` needs no file reader.
 
 ColumnSums: TypeAlias = NDArray[np.float64]
 """Additive, by numeric column. The rows are the counts of present, distant and non-zero values, the sums of the log
-magnitudes and of their squares, the sums of the compressed values for each of _UNIT_FACTORS, and of their squares."""
+magnitudes and of their squares, the counts of magnitudes below and above `magnitude_exponents`, the sums of the
+compressed values for each of _UNIT_FACTORS, and of their squares."""
 
 MIN_VALUE_COUNT = 100
 _MIN_FILE_VALUE_COUNT = 1000
@@ -39,6 +40,8 @@ _MAX_MAGNITUDE_FACTOR = 12
 """Just above the geometric mean of 1 and 100, so that a factor of 10 passes."""
 _MIN_STANDARD_ERRORS = 3
 _MIN_NONZERO_COUNT = 5
+_MIN_OUTSIDE_SHARE = 0.1
+_LOG_ROUNDING_ERROR = 1e-4
 _UNIT_FACTORS = (1, 1 / 100, 1 / 1000, 100, 1000)
 _MIN_FIT_RATIO = 3
 _MIN_MISFIT = 1.0
@@ -62,19 +65,28 @@ def summarize_columns(schema: FeatureSchema, numeric: NDArray[np.float32]) -> Co
         numbers = np.multiply.outer(_UNIT_FACTORS, offsets + units * np.sinh(values))
     converted = np.nan_to_num(compress_numbers(numbers, offsets, units).astype(np.float64))
     is_nonzero = np.isfinite(log_magnitudes := compute_log_magnitudes(values))
-    magnitude_terms = np.nan_to_num([log_magnitudes, log_magnitudes**2])
+    exponents = [item.magnitude_exponents or (math.inf, -math.inf) for item in _list_statistics(schema)]
+    lows, highs = np.reshape(exponents, (-1, 2)).T * math.log(2)
+    is_outside = log_magnitudes < lows - _LOG_ROUNDING_ERROR, log_magnitudes > highs + _LOG_ROUNDING_ERROR
+    magnitude_terms = np.nan_to_num([log_magnitudes, log_magnitudes**2, *is_outside])
     terms = np.concatenate([[~np.isnan(values), is_distant, is_nonzero], magnitude_terms, converted, converted**2])
     return np.asarray(weight * terms.sum(axis=1))
 
 
-def _compare_magnitudes(expected_magnitude: float, count: float, log_sum: float, square_sum: float) -> str | None:
-    """Zeros and signs do not affect the result, so refunds and card verifications cannot hide a unit."""
+def _compare_magnitudes(expected_magnitude: float, sums: NDArray[np.float64]) -> str | None:
+    """Zeros and signs do not affect the result, so refunds and card verifications cannot hide a unit.
+
+    Another unit also yields magnitudes that the sample lacks. Another share of a sentinel such as -1 does not.
+    """
+    count, log_sum, square_sum, below_count, above_count = sums
     if count < _MIN_NONZERO_COUNT:
         return None
     shift = log_sum / count - math.log(expected_magnitude)
     deviation = math.sqrt(max(0.0, square_sum / count - (log_sum / count) ** 2))
     min_deviations = max(_MIN_MISFIT_DEVIATIONS, _MIN_STANDARD_ERRORS / math.sqrt(count - 1))
     if abs(shift) <= max(math.log(_MAX_MAGNITUDE_FACTOR), min_deviations * deviation):
+        return None
+    if (above_count if shift > 0 else below_count) < _MIN_OUTSIDE_SHARE * count:
         return None
     return f"its non-zero values are {math.exp(min(abs(shift), 700)):.3g} times too {'large' if shift > 0 else 'small'}"
 
@@ -92,9 +104,9 @@ def _compare_moments(statistics: ColumnStatistics, moments: NDArray[np.float64])
 def _describe_misfit(statistics: ColumnStatistics, sums: NDArray[np.float64]) -> str | None:
     """`sums` is one column of ColumnSums."""
     if statistics.magnitude is None:
-        problem = _compare_moments(statistics, sums[5:] / sums[0])
+        problem = _compare_moments(statistics, sums[7:] / sums[0])
     else:
-        problem = _compare_magnitudes(statistics.magnitude, *sums[2:5])
+        problem = _compare_magnitudes(statistics.magnitude, sums[2:7])
     if problem is None and (distant_share := sums[1] / sums[0]) > _MAX_DISTANT_SHARE:
         return f"{distant_share:.0%} of its values are far from the typical value"
     return problem

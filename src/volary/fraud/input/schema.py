@@ -37,6 +37,8 @@ class ColumnStatistics(Section, frozen=True, kw_only=True):
     deviation: float
     magnitude: float | None = None
     """The geometric mean of |value - offset| / unit without its zeros. Only the range check reads it."""
+    magnitude_exponents: tuple[int, int] | None = None
+    """The powers of 2 between which those values lie, without the lowest and the highest 2%."""
 
     def __post_init__(self) -> None:
         if self.magnitude is not None and not 0 < self.magnitude < np.inf:

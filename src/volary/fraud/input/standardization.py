@@ -1,8 +1,9 @@
 """Standardized numeric inputs, from statistics that are fixed when a model is created (journal/reference-model.md)."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -21,6 +22,7 @@ _MIN_VALUE_COUNT = 30
 """Statistics of fewer values would be unreliable, and could disclose a record."""
 _MIN_MAGNITUDE = 1e-9
 """A smaller value is the rounding error of a zero."""
+_TAIL_SHARE = 0.02
 
 
 def compute_log_magnitudes(compressed: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -36,8 +38,9 @@ class _Moments:
     squared_deviation_sum: float = 0.0
     minimum: float = math.inf
     maximum: float = -math.inf
-    nonzero_count: int = 0
     log_magnitude_sum: float = 0.0
+    exponent_counts: Counter[int] = field(default_factory=Counter)
+    """Of the non-zero values, by the floor of the magnitude's binary logarithm."""
 
     def add_values(self, column: NDArray[np.float32]) -> None:
         """Merge the values that are not missing, by the pairwise update of Chan, Golub and LeVeque."""
@@ -48,13 +51,21 @@ class _Moments:
             self.count += count
             self.minimum, self.maximum = min(self.minimum, values.min()), max(self.maximum, values.max())
             log_magnitudes = compute_log_magnitudes(values)
-            self.nonzero_count += int(np.isfinite(log_magnitudes).sum())
-            self.log_magnitude_sum += float(np.nansum(log_magnitudes))
+            log_magnitudes = log_magnitudes[np.isfinite(log_magnitudes)]
+            self.log_magnitude_sum += float(log_magnitudes.sum())
+            exponents, counts = np.unique((log_magnitudes // math.log(2)).astype(int), return_counts=True)
+            self.exponent_counts.update(dict(zip(exponents.tolist(), counts.tolist(), strict=True)))
 
-    def compute_magnitude(self) -> float | None:
-        if self.nonzero_count < _MIN_VALUE_COUNT:
-            return None
-        return float(f"{math.exp(self.log_magnitude_sum / self.nonzero_count):.2g}")
+    def add_magnitudes(self, statistics: ColumnStatistics) -> ColumnStatistics:
+        if (nonzero_count := self.exponent_counts.total()) < _MIN_VALUE_COUNT:
+            return statistics
+        exponents, counts = zip(*sorted(self.exponent_counts.items()), strict=True)
+        low_index, high_index = np.searchsorted(np.cumsum(counts) / nonzero_count, [_TAIL_SHARE, 1 - _TAIL_SHARE])
+        return msgspec.structs.replace(
+            statistics,
+            magnitude=float(f"{math.exp(self.log_magnitude_sum / nonzero_count):.2g}"),
+            magnitude_exponents=(exponents[low_index], exponents[high_index] + 1),
+        )
 
 
 def add_statistics(
@@ -73,10 +84,8 @@ def add_statistics(
         if moments.count >= _MIN_VALUE_COUNT and moments.minimum < moments.maximum:
             deviation = math.sqrt(moments.squared_deviation_sum / moments.count)
             digit_count = 1 - math.floor(math.log10(deviation))
-            statistics[schema.numeric_columns[index]] = ColumnStatistics(
-                mean=round(moments.mean, digit_count),
-                deviation=round(deviation, digit_count),
-                magnitude=moments.compute_magnitude(),
+            statistics[schema.numeric_columns[index]] = moments.add_magnitudes(
+                ColumnStatistics(mean=round(moments.mean, digit_count), deviation=round(deviation, digit_count))
             )
     return msgspec.structs.replace(schema, statistics=statistics or msgspec.UNSET)
 
