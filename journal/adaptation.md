@@ -98,6 +98,10 @@ The cap and the slope look free at a rate of 1%, and only move the loss to lower
 On `issuers` (13 banks), the new limit gained 1.9 points of AUPRC and 0.7 of the mixed one, and lost 4.5 of foreign recall. For `mlp` on five of its banks, it gained 1.7 and 1.0, and lost 2.
 From an untrained version on ULB (nine runs), the mean AUPRC rose from 0.657 to 0.683, against 0.796 for the trees. The holdout cannot show that harm: the random network has 0.23 to 0.46 there, and 0.02 later.
 
+An independent test (by a model) found three gaps. After a backdoor alarm ended, the candidate could be a version from during that alarm, if the later ones were over a point below the best; such versions are now excluded.
+Any gain of the fitted part, however small, bypassed the limit on the shared version; it must now exceed the margin. And that limit is per promotion, so the shared version can decline without bound.
+That stays open: honest versions differ by 4 points at one bank, so a limit on the distance from the peak could stop all ties, and it has not been measured.
+
 ### What still limits a new pattern
 In a run on seed 9520, now with `--sample`, the two followers promoted all 19 candidates, and had the pattern's versions within four minutes. With `--gains-only`, one took 11 minutes and the other never did.
 But the head's recall at the largest bank was 25% after one minute and 21% after 15, so my guess above, the annealed rate, was wrong. After five minutes it was 70 to 84% at the three banks that labelled the pattern, and 12 to 54% at five others.

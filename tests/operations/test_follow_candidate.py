@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from volary.operations.following import select_candidate, select_expired_models
-from volary.protocol.evaluation import VersionQuality
+from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationStatus, VersionQuality
 
 CHANGES = [(12, 10, -0.005), (14, 10, -0.02), (16, None, None), (18, 3, 0.1), (20, 10, 0), (22, 10, 0), (24, 10, 0)]
 QUALITIES = [
@@ -15,7 +15,13 @@ QUALITIES = [
     ("figure_count", "oldest_version", "expected"), [(2, 0, 10), (6, 0, 12), (6, 13, 10), (7, 0, 20)]
 )
 def test_candidate_is_retained_near_the_best_version_and_two_evaluations_old(figure_count, oldest_version, expected):
-    assert select_candidate(10, QUALITIES[:figure_count], oldest_version) == expected
+    assert select_candidate(10, EvaluationStatus(tuple(QUALITIES[:figure_count])), oldest_version) == expected
+
+
+@pytest.mark.parametrize(("end_version", "expected"), [(20, 20), (22, 10)])
+def test_candidate_does_not_precede_the_end_of_an_alarm(end_version, expected):
+    evaluation = EvaluationStatus(tuple(QUALITIES), alarms=(Alarm(AlarmKind.BACKDOOR, 14, 0.0, end_version),))
+    assert select_candidate(10, evaluation, 0) == expected
 
 
 def test_history_keeps_the_recent_models_and_the_last_of_each_day():

@@ -142,10 +142,22 @@ def test_newer_version_wins_a_tie_and_no_more(cluster, follow_once, monkeypatch)
         ({"adapted": 0.025}, "", "not_better"),
         ({"fitted": 0.015, "adapted": -0.005}, "", "not_better"),
         ({"shared": 0.07}, "", "not_better"),
+        ({"shared": 0.3, "fitted": -0.001, "adapted": -0.001}, "", "not_better"),
+        ({"shared": 0.3, "fitted": -0.02, "adapted": -0.02}, "", "promoted"),
     ]:
         lower_auprcs(monkeypatch, **losses)
         cluster.call(cluster.commit_versions(1))
         assert follow_once(options) == expected, losses
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
+def test_losses_of_the_shared_version_do_not_accumulate(cluster, follow_once, monkeypatch):
+    outcomes = [follow_once()]
+    lower_auprcs(monkeypatch, shared=0.05)
+    for _ in range(2):
+        cluster.call(cluster.commit_versions(1))
+        outcomes.append(follow_once())
+    assert outcomes == ["promoted", "promoted", "not_better"]
 
 
 def test_later_candidate_downloads_only_deltas(cluster, follow_once, monkeypatch):

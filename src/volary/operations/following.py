@@ -36,7 +36,7 @@ from volary.operations.certified_exports import export_certified_version, load_e
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
-from volary.protocol.evaluation import VersionQuality
+from volary.protocol.evaluation import EvaluationStatus
 
 logger = logging.getLogger(__name__)
 
@@ -68,12 +68,16 @@ class StoreState:
     """After a restore, a version's number may name other parameters."""
 
 
-def select_candidate(best_version: int, qualities: Sequence[VersionQuality], oldest_version: int) -> int:
-    """Return the newest retained version that was measured near the best, and in which an alarm had time to start."""
+def select_candidate(best_version: int, evaluation: EvaluationStatus, oldest_version: int) -> int:
+    """Return the newest retained version that was measured near the best, and in which an alarm had time to start.
+
+    No version before the end of an alarm qualifies, since a backdoor does not lower the AUPRC.
+    """
+    min_version = max([oldest_version, *(alarm.end_version or 0 for alarm in evaluation.alarms)])
     versions = [
         quality.version
-        for quality in qualities[: 1 - ALARM_EVALUATION_COUNT]
-        if quality.baseline_version == best_version and quality.version >= oldest_version
+        for quality in evaluation.versions[: 1 - ALARM_EVALUATION_COUNT]
+        if quality.baseline_version == best_version and quality.version >= min_version
         if quality.change is not None and quality.change > -_MAX_CONSORTIUM_LOSS
     ]
     return max([best_version, *versions])
@@ -96,7 +100,7 @@ async def fetch_store_state(client: StoreClient, needs_gain: bool) -> StoreState
     )
     version = head.head.version if state.best_version is None else state.best_version
     if state.best_version is not None and not needs_gain:
-        version = select_candidate(version, state.evaluation.versions, head.response.oldest_version)
+        version = select_candidate(version, state.evaluation, head.response.oldest_version)
     return StoreState(version, head.response.rollback_version, tuple(alarms), head.head.epoch)
 
 
@@ -138,11 +142,13 @@ class _DeployedModel(NamedTuple):
         """Compare the fitted parts, since the shared odds cost AUPRC only if a version knows foreign patterns."""
         return 0.0 if self.auprcs is None else max(0.0, self.loss + self.auprcs["fitted"] - auprcs["fitted"])
 
-    def is_beaten(self, auprcs: Mapping[str, float]) -> bool:
-        return self.auprcs is None or all(auprcs[name] > self.auprcs[name] for name in ("adapted", "fitted"))
+    def is_beaten(self, auprcs: Mapping[str, float], margin: float) -> bool:
+        """A candidate that fails the limits of a tie, as a ruined shared version does, must gain more than chance."""
+        min_gain = 0.0 if self.is_tied(auprcs, margin) else margin
+        return self.auprcs is None or all(auprcs[name] > self.auprcs[name] + min_gain for name in ("adapted", "fitted"))
 
-    def is_tied(self, auprcs: Mapping[str, float], sampling_error: float) -> bool:
-        margin, deployed = max(_MIN_TIE_MARGIN, sampling_error), self.auprcs or auprcs
+    def is_tied(self, auprcs: Mapping[str, float], margin: float) -> bool:
+        deployed = self.auprcs or auprcs
         has_fallen = any(deployed[name] - auprcs[name] > margin + loss for name, loss in _MAX_STEP_LOSSES.items())
         return not has_fallen and self.compute_loss(auprcs) <= max(margin, self.loss)
 
@@ -190,8 +196,8 @@ class ModelFollower:
         auprcs = adaptation.auprcs
         fields = {"version": version, "auprcs": auprcs, "deployed_auprcs": deployed.auprcs}
         wins_tie = version > deployed.version and not self._needs_gain
-        is_tied = deployed.is_tied(auprcs, estimate_auprc_error(records.validation.labels))
-        if not (deployed.is_beaten(auprcs) or (wins_tie and is_tied)):
+        margin = max(_MIN_TIE_MARGIN, estimate_auprc_error(records.validation.labels))
+        if not (deployed.is_beaten(auprcs, margin) or (wins_tie and deployed.is_tied(auprcs, margin))):
             self._last_inputs = inputs
             return self._log_outcome("not_better", **fields)
         adaptation.metadata[LOSS_KEY] = str(deployed.compute_loss(auprcs))
