@@ -9,6 +9,7 @@ All records have one lifetime. A step reads a sample of a trainer's stream, and 
 size. With fewer trainers than `represented_trainer_count`, each has the noise of the mean of those that it stands for.
 """
 
+import dataclasses
 import json
 import math
 import sys
@@ -16,7 +17,8 @@ import sys
 import msgspec
 import numpy as np
 
-from volary.aggregation.rule8 import optimizer as rule_optimizer
+from volary.aggregation.rule8 import rule
+from volary.aggregation.step import run_step
 from volary.fraud.training.private import gradient
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
@@ -35,9 +37,9 @@ class PrivacySettings(msgspec.Struct):
     """0 runs the trainer that has no differential privacy."""
     represented_trainer_count: int = 1200
     lifetime_days: float | None = None
-    """At least the run, which is the default."""
+    """At least the run, which is the default without `is_compressed`."""
     is_compressed: bool = False
-    """Each update stands for many of a lifetime of days: the rule has its final rate, times their summed length."""
+    """The run covers the whole lifetime, by default 30 days. An update has the summed signal and noise of many."""
     late_lifetime_days: float | None = None
     """In the second half of the run, each update has a trainer's whole noise at this lifetime, and full length."""
     record_factor: float = 1.0
@@ -48,7 +50,7 @@ class PrivateModel(ReferenceModel):
     """The test bed creates it by name, so its settings are class attributes."""
 
     policy = None
-    noise_factor = 1.0
+    noise_factor = compression = 1.0
     late_time, late_noise_factor = math.inf, 1.0
     class_counts = None
     """By the `id` of a trainer's sample."""
@@ -81,8 +83,23 @@ class PrivateModel(ReferenceModel):
                 sample = self._dataset.select_rows(self._rng.choice(rows, min(row_count, len(rows)), replace=False))
                 sample_sum = gradient.sum_clipped_gradients(self.network, sample, gradient.DEFAULT_LEGITIMATE_RATE)
                 total += np.float32(record_count / len(sample)) * sample_sum
-            gradient.apply_noisy_sum(self.network, total, share)
+            base = self.network.flat.copy()
+            gradient.apply_noisy_sum(self.network, total, share / self.compression)
+            self.network.flat += np.float32(math.sqrt(self.compression) - 1) * (self.network.flat - base)
             trainer.submit()
+
+
+def run_private_step(inputs):
+    """The simulator's roster has no policy, on which the rule's rate may depend."""
+    roster = msgspec.structs.replace(inputs.roster, privacy=PrivateModel.policy)
+    return run_step(dataclasses.replace(inputs, roster=roster))
+
+
+def compress_rounds(compression):
+    """Let a round stand for `compression` rounds, in the rule's rates and in its moving average."""
+    compute_rate, PrivateModel.compression = rule.compute_learning_rate, compression
+    rule.compute_learning_rate = lambda rounds, *others: compute_rate(compression * rounds, *others)
+    rule.MAX_AVERAGED_ROUNDS /= compression
 
 
 def measure_run(fields):
@@ -97,22 +114,22 @@ def measure_run(fields):
     class_counts = workload.streams.class_counts * privacy.record_factor
     PrivateModel.class_counts = dict(zip(map(id, workload.trainer_datasets), class_counts, strict=True))
     PrivateModel.noise_factor = math.sqrt(len(class_counts) / privacy.represented_trainer_count)
-    lifetime_days = privacy.lifetime_days or settings.duration_seconds / SECONDS_PER_DAY
+    run_days = settings.duration_seconds / SECONDS_PER_DAY
+    lifetime_days = run_days if privacy.is_compressed else privacy.lifetime_days or run_days
     PrivateModel.policy = PrivacyPolicy(start_time=None, epsilon=privacy.epsilon, lifetime_days=lifetime_days)
     if privacy.is_compressed:
-        length = math.sqrt(gradient.FULL_STEP_COUNT * settings.min_submit_interval_seconds / settings.duration_seconds)
-        rule_optimizer.FINAL_LEARNING_RATE *= length
-        rule_optimizer.INITIAL_LEARNING_RATE = rule_optimizer.FINAL_LEARNING_RATE
+        compress_rounds((privacy.lifetime_days or PrivacyPolicy(start_time=None).lifetime_days) / run_days)
     if privacy.late_lifetime_days:
         PrivateModel.late_time = settings.duration_seconds / 2
         PrivateModel.late_noise_factor = math.sqrt(privacy.late_lifetime_days / lifetime_days)
-    result = run_simulation(settings, workload=workload)
+    result = run_simulation(settings, run_private_step if privacy.epsilon else run_step, workload)
     last, times = result.curve[-1], [point.time for point in result.curve]
     curve = np.interp(np.array([0.1, 0.25, 0.5, 0.75, 1]) * times[-1], times, [point.auprc for point in result.curve])
     return {
         "auprcs": curve.round(3).tolist(),
         "balanced_accuracy": round(last.balanced_accuracy, 3),
         "slow_recall": round(last.slow_recall, 2),
+        "attacker_weight": last.attacker_weight,
         "mean_fraud_count": round(class_counts[:, 1].mean()),
         "honest_rejection_share": round(sum(result.honest_rejection_counts.values()) / sum(result.update_counts), 3),
         "cpu_seconds": result.cpu_seconds,

@@ -81,7 +81,10 @@ or a group of 100 legitimate records. A row needs 5 of 31 buckets, or half of th
 | AUPRC on streams, `payments` 9500 | 62.6 | | 63.9 | |
 | The same, `issuers` 9501 | 29.0 | | 29.1 | |
 
-Those runs had a pass for every bucket in every update. The final form has 8 passes, and one more for every 4 batches. On one loaded core, with 32 new frauds in each batch of 256, a step costs 0.9 ms more and a submit 20 to 30 ms.
+Those runs had a pass for every bucket in every update. The final form has 8 passes, and one more for every 4 batches. On `clusters` 9506 it lowers the attack from 20.1% to 16.0%, against 14.9% from the other banks,
+with an AUPRC of 67.0 instead of 66.9 and a slow recall of 20 instead of 23. On `payments` 9507 it has 56.2 instead of 55.4, and with 10,000 records per trainer (9508) 25.9 instead of 23.7.
+
+On one loaded core, with 32 new frauds in each batch of 256, a step costs 0.9 ms more and a submit 20 to 30 ms.
 With 38M entries in a table in main memory, a submit has three passes and costs 0.35 to 0.55 s, or three to four steps of AdamW.
 
 What went wrong:

@@ -81,7 +81,7 @@ Four more runs of 1,200 trainers had a lifetime of 300 s, at which the trainer w
 So at full size the noise is the limit after all, and the result is 93%. Selecting rows from earlier noisy sums gained nothing. The tables above this one have an embeddings' norm of 5.
 
 A real lifetime has far more updates than a simulation. With the noise of 24 trainers, five times the updates gave 58.8 instead of 62.2, because the rule's rate had long been at its final value. Steps that stay at full length
-down to a share of 1/7,000 gave 62.4. The default of 30 days has 150 times more updates again, and was not simulated.
+down to a share of 1/7,000 gave 62.4.
 
 All these runs precede the change that keeps the rule's rate high for longer with more records. After it, `payments` 931 gave 69.8 without privacy and 68.5 with it, at a norm of 5.
 
@@ -140,6 +140,41 @@ The rest is simulated: `payments` 977, 24 trainers with the mean noise of 1,200.
 | 30 days, f/K = 25%: honest, `label_flip`, `sign_flip` | 15 minutes | 27.8, 27.5, 25.4 |
 
 The curves still rose. The filter rejected up to 10% of the honest updates in the last row, also without an attack. Runs of 15 minutes do not show what attackers accumulate in 30 days.
+
+## Thirty days in thirty minutes
+
+Steps shrink with the square root of their share, so m real steps have the signal and the noise of one step that has m times the share and sqrt(m) times the length. `is_compressed` takes such steps. It also advances the rule's
+rates m times as fast, and shortens its moving average m times, since 12 real rounds average none of a lifetime's noise. Long steps overshoot, which understates the result, and 24 trainers with a seventh of the noise overstate it.
+
+With a final rate of 0.1, three compressed runs that kept the average had 96%, 96% and 91% of the AUPRC without privacy (9500, 9501, `issuers` 9502). The rule's final rate for layers then rose to 1, and their steps became too long. This table has that rate.
+
+| Steps of full length: layers, table | `payments` 9500 | `issuers` 9502 | `payments` 9511 | `issuers` 9512 |
+|---|---|---|---|---|
+| No privacy | 80.4 | 55.2 | 72.2 | 52.6 |
+| 7,000, 7,000 | 72.9 | | 65.4 | 40.2 |
+| 1,200, 7,000 | 75.3 | 44.1 | | |
+| 400, 7,000 | 77.5 | 53.3 | 69.7 | 43.4 |
+| 70, 7,000 | 71.8 | | | |
+| 400, 28,000 | 75.9 | 47.1 | | |
+
+The first two seeds were tuned on. The last two ran with a newer filter; with the older one they had 70.2 of 71.8 and 45.0 of 49.4.
+Instead of shorter steps, a roster with a policy now keeps the final rate of 0.1. That gives **69.8** on 9511, and **48.0** on 9512. A bank's own policy does not lower the rate, and gets the table's second row.
+With the older filter and a slightly different schedule, 1,200 trainers with their own noise and a lifetime of 10 minutes had 63.3 of 70.5 (`payments` 9510), and were still rising.
+
+For promise 4, the second half of a run gives each update a trainer's whole noise at 30 days (`late_lifetime_days=30`). Attackers with f/K = 25% start then, and add no noise. The norm budget limits each of their steps to about 38 real ones, so
+the half stands for about 10 hours of their push. The honest runs decline too, under the noise of only 24 trainers.
+
+| Rule, seed | No attack | `label_flip` | `sign_flip` | `sharded_ascent` |
+|---|---|---|---|---|
+| Final rate 0.1, 9500 | 72.8 | 72.9 | 70.0 | |
+| Final rate 0.1, 9501 | 57.8 | | 61.1 | 52.5 |
+| Final rate 1, older filter, 9511 | 57.5 | | | 10.5 |
+| **Final rate 0.1, newer filter, 9511** | 61.8 | | | 38.7 |
+| Final rate 1, newer filter, 9511 | 58.3 | 52.7 | 29.7 | 13.4 |
+| That with the noise of a lifetime of 30 minutes, uncompressed | 68.5 | | | 69.2 |
+
+**Promise 4 does not hold at the default lifetime.** The attackers keep a weight of 0.25 to 0.38, where the short lifetime leaves them none, and the honest updates' mean is too noisy to oppose them. The lower rate only delays the loss. The rows with a rate of 1 had 400 full steps of layers.
+Untried: to reject updates that agree with their author's earlier ones more than the policy's noise allows. That would bound an attacker's signal by an honest trainer's.
 
 ## Decision
 

@@ -119,8 +119,9 @@ The state directory has these files:
 
 ## A dense model on a GPU
 
-The goal is 2% of a 20 s work period at 50M parameters. No GPU was available, so **the CUDA path has never run**. It reads each tensor through one page-locked buffer, which lets
+The goal is 2% of a 20 s work period at 50M parameters. No GPU was available in repeated attempts, so **the CUDA path has never run**. It reads each tensor through one page-locked buffer, which lets
 float32 tensors use the sparse rebase, and it copies the [jump check's](sdk-jumps.md) samples without waiting for the device.
+`tests/trainer/test_devices.py` runs on CUDA wherever it is available.
 
 `python -m benchmarks.sdk_gpu --device cpu --batch-size 4 --step-count 1` measures the part that stays on the CPU, with a version every 12 s. Each cell is one run's median, on three cores that
 also ran the store, while other programs used the memory's bandwidth. A pass over 200 MB then took 17 to 33 ms on one core, and a period has about 15.
