@@ -120,3 +120,22 @@ async def test_address_that_drops_packets_does_not_hide_the_next(tmp_path, monke
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
             monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_host)
             assert await transport.send_request("https://replica.invalid", Request("GET", "/"), 60) == b"ok"
+
+
+async def test_lookup_that_outlasts_a_request_is_shared_and_serves_the_next(tmp_path, monkeypatch):
+    async def resolve_host(host, port, **options):
+        hosts.append(host)
+        await may_answer.wait()
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port))]
+
+    hosts, may_answer = [], asyncio.Event()
+    async with serve_one_request_per_connection(tmp_path) as (transport, port, _):
+        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_host)
+        url = f"https://replica.invalid:{port}"
+        for _ in range(3):
+            with pytest.raises(StallError):
+                await transport.send_request(url, Request("GET", "/"), 0.01)
+        assert await transport.send_request(f"https://127.0.0.1:{port}", Request("GET", "/"), 60) == b"ok"
+        may_answer.set()
+        assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
+    assert hosts == ["replica.invalid"]

@@ -19,6 +19,7 @@ from yarl import URL
 
 from volary.client.http_response import MAX_HEADER_SIZE, HttpProtocolError, ResponseParser, parse_status
 from volary.client.proxies import create_proxy_headers
+from volary.client.resolver import Resolver
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
@@ -152,7 +153,7 @@ class Connection(asyncio.Protocol):
             self._response[1].set_exception(ConnectionResetError(message))
 
 
-async def _connect_socket(url: URL) -> socket.socket:
+async def _connect_socket(url: URL, resolver: Resolver) -> socket.socket:
     """Return a connection to the first address of the host that accepts one."""
     loop, sockets = asyncio.get_running_loop(), list[socket.socket]()
 
@@ -163,7 +164,7 @@ async def _connect_socket(url: URL) -> socket.socket:
         await loop.sock_connect(raw_socket, address)
         return raw_socket
 
-    addresses = deque(await loop.getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM))
+    addresses = deque(await resolver.resolve_host(url.raw_host or "", url.port or 0))
     tasks: set[asyncio.Task[socket.socket]] = set()
     winner, error = None, BaseException()
     try:
@@ -208,6 +209,7 @@ class ConnectionPool:
         self._server_name = server_name
         self._idle: defaultdict[tuple[str, URL | None], deque[Connection]] = defaultdict(deque)
         self._connections: set[Connection] = set()
+        self._resolver = Resolver()
         self._is_closed = False
 
     async def aclose(self) -> None:
@@ -215,6 +217,7 @@ class ConnectionPool:
         self._is_closed = True
         for connection in list(self._connections):
             connection.abort()
+        await self._resolver.aclose()
         if self._connections:
             await asyncio.wait([connection.closed for connection in self._connections])
 
@@ -230,7 +233,7 @@ class ConnectionPool:
             (connection := idle[0]).leave_pool()
             if not connection.transport.is_closing():
                 return connection
-        raw_socket = await _connect_socket(proxy or URL(url))
+        raw_socket = await _connect_socket(proxy or URL(url), self._resolver)
         try:
             on_connect()
             if proxy is not None:
