@@ -134,3 +134,12 @@ async def test_certificate_of_another_authority_fails_the_handshake(store, tmp_p
     credentials = replace(other.credentials[other.admin_id], authority_certificate=authority_certificate)
     with pytest.raises(aiohttp.ClientConnectionError):
         await collect_denials(store, create_client_context(credentials))
+
+
+async def test_repeated_push_with_an_empty_body_is_refused(store):
+    """aiohttp shares one reader among empty bodies, whose chunk iterator ends only at its first use."""
+    context = create_client_context(store.consortium.credentials[store.replica_ids[0]])
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
+        for _ in range(2):
+            async with session.post(f"{store.urls[0]}/v1/peer/blobs") as response:
+                assert "format version" in (await response.json())["message"]

@@ -120,7 +120,9 @@ class PeerApi:
         return await handler(request, caller)
 
     async def _store_blobs(self, request: web.Request, caller: Identity) -> web.Response:
-        chunks = [chunk async for chunk, _ in request.content.iter_chunks()]
+        chunks = []
+        while chunk := (await request.content.readchunk())[0]:  # aiohttp's `iter_chunks` never ends on an empty body.
+            chunks.append(chunk)
         try:
             is_large = sum(map(len, chunks)) > INLINE_VALIDATION_BYTES
             blobs = await asyncio.to_thread(_decode_blobs, chunks) if is_large else _decode_blobs(chunks)
