@@ -278,17 +278,22 @@ async def test_sealed_buffer_whose_step_needs_an_unreadable_delta_waits_for_it(t
 
 
 @pytest.mark.parametrize(
-    ("replica_count", "part"), [(1, "delta"), (1, "record"), (1, "manifest"), (1, "snapshot"), (3, "delta")]
+    ("replica_count", "part"),
+    [(1, "delta"), (1, "record"), (1, "manifest"), (1, "snapshot"), (1, "only snapshot"), (3, "delta")],
 )
-async def test_restore_gives_up_no_version_or_pin_because_of_a_read_error(tmp_path, read_fault, replica_count, part):
+async def test_restore_gives_up_no_version_or_pin_because_of_a_read_error(
+    tmp_path, monkeypatch, read_fault, replica_count, part
+):
     retention = RetentionConfig(snapshot_interval=4, delta_versions=8)
     async with Cluster(tmp_path, replica_count=replica_count, retention=retention) as cluster:
         await cluster.commit_versions(3)
         await (await cluster.connect(cluster.admin_id)).pin_version(2)
         await cluster.replicas[0].ledger.refresh()
         expected, root = await cluster.replicas[0].archive.build_model(3), cluster.configs[0].data_directory
-        path = next(root.glob("snapshots/0.*")) if part == "snapshot" else list_blob_paths(cluster, 2)[part]
-        if part == "snapshot":  # Only the pin depends on it.
+        path = next(root.glob("snapshots/0.*")) if "snapshot" in part else list_blob_paths(cluster, 2)[part]
+        if part == "snapshot":  # Only the pin depends on it. Retention would delete the second, unplanned one.
+            monkeypatch.setattr(cluster.replicas[0].snapshots, "delete_unused_chunks", lambda _: asyncio.sleep(0))
+            monkeypatch.setattr(cluster.replicas[0].snapshots, "delete_snapshots", lambda _: asyncio.sleep(0))
             await cluster.replicas[0].snapshots.store_model(3, expected)
         await stop_replicas(cluster)
         for config in cluster.configs[1:]:

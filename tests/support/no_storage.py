@@ -10,4 +10,4 @@ class NoStorageNodes(StorageNodes):
     def __init__(self):
         self._membership = SimpleNamespace(storage_nodes={})
         self.holdings = Holdings(full_mask=1, max_update_count=0)
-        self.inventories = SimpleNamespace(select_nodes=lambda *_: frozenset())
+        self.inventories = SimpleNamespace(select_nodes=lambda *_: frozenset(), is_overdue=lambda _: False)

@@ -51,6 +51,8 @@ def select_history(
         history, losses = History(sources), []
     else:
         history, losses = _select_certified_history(sources, tree, verifier)
+    if not history.complete_versions:
+        check_files_readable(sources, ["every version"])
     if wrong_versions := history.find_wrong_versions():
         raise IntegrityError(
             f"the snapshots of {format_ranges(collect_ranges(wrong_versions))} differ from the chain; find the wrong "
@@ -127,9 +129,9 @@ def _describe_losses(history: History, max_version: int | None) -> Iterator[str]
         yield f"another version {version} in one of the sources, which belongs to a second history"
 
 
-def check_files_readable(sources: Sources, directories: Sequence[Path], losses: Sequence[str]) -> None:
+def check_files_readable(sources: Sources, losses: Sequence[str]) -> None:
     """Raise InputError if a read error, which may be transient, can be the cause of `losses`."""
-    paths = [path for directory in directories for path in read_description(directory).unreadable_paths]
+    paths = [path for directory in sources.directories for path in read_description(directory).unreadable_paths]
     if paths := [*paths, *sorted(map(str, sources.reader.unreadable_paths))]:
         raise InputError(
             f"the restore would lose {losses[0]}, and {len(paths)} files were unreadable, such as {paths[0]}; repair "

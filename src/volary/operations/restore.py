@@ -105,7 +105,7 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     result = _compute_first_version(history, roster, encode_object(signed_rosters[0]), rollback, entries)
     pins, lost_pins = _select_pins(history, logs)
     if history_losses or lost_pins:
-        check_files_readable(sources, directories, [*history_losses, *lost_pins])
+        check_files_readable(sources, [*history_losses, *lost_pins])
 
     description = BackupDescription(None, collect_ranges([*history.complete_versions, number]))
     with create_backup_directory(request.output, description) as directory:

@@ -79,7 +79,7 @@ class Sources:
 
     def __init__(self, directories: Sequence[Path], verifies_records: bool = False) -> None:
         """With `verifies_records`, a segment counts only if its records are intact, which takes reading all of them."""
-        self._directories = directories
+        self.directories = directories
         self._verifies_records = verifies_records
         self.reader = FileReader()
         self.segments = SegmentSources(directories, self.reader.unreadable_paths)
@@ -104,13 +104,13 @@ class Sources:
             path, offset, size = self._pack_locations[name]
             if compute_hash(data := self._read_pack(path)[offset : offset + size]) == name:
                 return data
-        paths = (get_blob_directory(directory, kind) / name for directory in self._directories)
+        paths = (get_blob_directory(directory, kind) / name for directory in self.directories)
         blob = next((data for data in map(self.reader.read_blob_file, paths) if data is not None), None)
         return self.segments.read_blob(name) if blob is None and kind is BlobKind.CHAIN else blob
 
     @functools.cached_property
     def _delta_names(self) -> set[str]:
-        return {path.name for item in self._directories for path in list_blob_files(item, BlobKind.DELTA)}
+        return {path.name for item in self.directories for path in list_blob_files(item, BlobKind.DELTA)}
 
     @functools.cached_property
     def _named_versions(self) -> set[int]:
@@ -153,7 +153,7 @@ class Sources:
 
     def list_committed_versions(self) -> dict[str, int]:
         """Return the number of recent versions by hash. A stored manifest may be uncommitted, but its parent is not."""
-        names = {path.name for item in self._directories for path in list_blob_files(item, BlobKind.CHAIN)}
+        names = {path.name for item in self.directories for path in list_blob_files(item, BlobKind.CHAIN)}
         names |= {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
         committed_names = {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
         committed_names |= self.segments.by_hash.keys() - {segment.parent for segment in self.segments.paths}
@@ -166,5 +166,5 @@ class Sources:
             name for ledger in self.ledgers for name in (ledger.roster_hash, *ledger.lost_revocations.roster_hashes)
         }
         blobs = [self.read_blob(BlobKind.CHAIN, name) for name in sorted(names)]
-        blobs += [read_file_if_readable(item / name) for item in self._directories for name in ROSTER_NAMES]
+        blobs += [read_file_if_readable(item / name) for item in self.directories for name in ROSTER_NAMES]
         return list(filter(None, blobs))
