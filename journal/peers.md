@@ -87,6 +87,37 @@ Two things limit the ratio:
 The Flower runs at 50M under attack shared their machines with 1M runs for 6 minutes. Their rate was unchanged, at 0.06
 updates/s.
 
+## Rule version 8
+
+`1m.toml`, cut to 60 s, at 2de4f4d6. The peers' clients take plain SGD steps of the current model.
+
+Eight other settings ran on seed 9550, on one core, which starved APPFL and evaluated a version only about every 10 s. That sweep is coarse, and
+the earlier settings stayed the best:
+
+| Change | Holds the target |
+|---|---|
+| Flower, unchanged | 30 s |
+| Local rate 0.8; 2.2 | 40 s; 40 s |
+| Server rate 1.3; 3 with momentum 0.5 | 40 s; 39 s |
+| Partial work after 1.5 s | 40 s |
+| APPFL, unchanged | 41 s |
+| Local rate 0.8; 2.2 | 57 s; 60 s |
+| Server rate 1 | Never |
+
+The measurement had five cores, of which other work took one throughout and a second during the peers' runs. Two or three peer runs shared them.
+All peer runs came first, so the systems did not alternate. Each cell has seeds 9551, 9552 and 9553.
+
+| System | Holds the target, s | First reaches it, s | Final AUPRC | Cores |
+|---|---|---|---|---|
+| Volary | 17.0, 17.2, 17.7 | The same | 0.781, 0.753, 0.788 | 3.2 to 3.4 |
+| Flower | 51.2, 24.1, 52.9 | The same | 0.666, 0.708, 0.690 | 0.9 to 1.0 |
+| APPFL | 40.1, 20.9, 35.2 | 25.4, 20.9, 22.0 | 0.716, 0.711, 0.715 | 1.6 to 1.7 |
+| Volary, `sign_flip` | 18, 21, 18 | 18, 21, 18 | 0.782, 0.742, 0.785 | |
+| Flower, `sign_flip`, 90 s | >90, 48.1, 77.1 | 73.0, 48.1, 77.1 | 0.660, 0.687, 0.692 | 0.9 to 1.0 |
+
+The ratios to the better peer are 0.42, 0.82 and 0.50, so the target of 1/2 is missed on one seed and barely reached on another. By first crossings they are 0.67 to 0.82.
+Volary's first version takes 5 to 6 s, while 60 trainers start on four cores. Neither streams nor 50M parameters were run.
+
 ## What the comparison changed in Volary
 
 - At c9d7e5b the 1M ratios were 0.39, 0.52 and 0.58. Both peers gained much from a higher local rate, so it was tried
