@@ -33,12 +33,10 @@ run_without_bounds = create_step(
 )
 run_without_boosts = create_step({"bounds.BOOST_NOISE_SHARE": 0.0})
 run_without_copy_rule = create_step({f"{DECISION}.count_copies": lambda _, shares, __: np.zeros_like(shares)})
-run_without_cohesion_limit = create_step(
-    {f"{DECISION}.compute_cohesion_factors": lambda pair, _: np.ones_like(pair[0])}
-)
-run_without_alignment_limit = create_step({f"{DECISION}.compute_alignment_factors": np.ones_like})
-run_without_conflict = create_step({f"{DECISION}.record_conflicts": lambda *_: None})
-run_without_persistence = create_step({f"{DECISION}.record_persistence": lambda *_: None})
+run_without_cohesion_limit = create_step({f"{DECISION}.limit_excess": np.ones_like})
+run_without_reversal = create_step({f"{DECISION}.record_reversals": lambda _, values, *__: np.zeros_like(values)})
+run_without_dominance = create_step({f"{DECISION}.compute_dominance_ratios": lambda values, *_: np.zeros_like(values)})
+run_without_immediate_limits = create_step({f"{DECISION}.compute_limits": lambda values, _: np.ones_like(values)})
 run_without_response = create_step({f"{DECISION}.score_responses": lambda responses, *_: np.zeros_like(responses)})
 run_without_rare_entry_limit = create_step(NO_RARE_ENTRY_LIMIT)
 run_with_previous_filter = create_step({"rule8.rule.filter_updates": filter_like_rule_version_7, **NO_RARE_ENTRY_LIMIT})

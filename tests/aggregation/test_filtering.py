@@ -286,11 +286,12 @@ def test_rule_version_7_limits_only_a_large_group_with_a_shared_component(group_
     assert min(weights[index] for index in range(group_size, 40)) > 0.99
 
 
-def test_trainer_regains_its_weight_when_it_has_learned_its_private_coordinates():
-    consortium, learner = Consortium(), ATTACKERS[0]
+@pytest.mark.parametrize(("chain_type", "version_count"), [(Version7Chain, 70), (StepChain, 210)])
+def test_trainer_regains_its_weight_when_it_has_learned_its_private_coordinates(chain_type, version_count):
+    consortium, learner = Consortium(chain_type=chain_type), ATTACKERS[0]
     consortium.run_versions(90)
     private_step, weights = 0.3 * consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used, []
-    for version in range(70):
+    for version in range(version_count):
         updates = consortium.compute_updates()
         updates[learner] += private_step * (version < 40)
         consortium.commit_updates(updates)

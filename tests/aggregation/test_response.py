@@ -44,16 +44,24 @@ def test_honest_trainers_keep_their_trust():
     assert SmallConsortium().run_rounds(60).mean(axis=0).min() > 0.98
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
+def test_sign_flippers_do_not_lower_the_trust_of_others_in_a_chain_without_progress():
+    consortium = SmallConsortium()
+    consortium.run_rounds(5)
+    assert consortium.run_rounds(45, {0: -1, 1: -1})[:, 2:].mean(axis=0).min() > 0.98
+
+
 @pytest.mark.parametrize("attackers", [[0, 1], [0, 4]], ids=["one_bank", "two_banks"])
 def test_late_sign_flippers_lose_their_trust_until_they_respond_honestly(attackers):
     consortium = SmallConsortium()
-    consortium.run_rounds(5)
+    consortium.offsets += consortium.curvatures * 30 * consortium.rng.standard_normal(LAYOUT.size)
+    consortium.run_rounds(60)
     trusts = consortium.run_rounds(45, dict.fromkeys(attackers, -1))
     assert trusts[-10:, attackers].mean() < 0.1
     assert np.delete(trusts, attackers, axis=1).mean(axis=0).min() > 0.98
     negligible_trusts = consortium.run_rounds(10, dict.fromkeys(attackers, 1e-3))
     assert negligible_trusts[-1, attackers] == pytest.approx(trusts[-1, attackers], abs=0.01)
-    assert consortium.run_rounds(25)[-1].min() == 1
+    assert consortium.run_rounds(100)[-1].min() == 1
 
 
 def test_one_buffer_cannot_lower_the_trust_of_a_trainer():

@@ -3,7 +3,6 @@
 import numpy as np
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.state import read_histories
 from volary.codec.layout import Layout
 
 LAYOUT = Layout([("first", (2000,)), ("second", (2000,))])
@@ -13,9 +12,10 @@ TRAINER_COUNT, BYZANTINE_COUNT = 40, 10
 class Buffers:
     """Each update is unit noise plus multiples of fixed directions. Every trainer is in every buffer."""
 
-    def __init__(self, trainer_count=TRAINER_COUNT, rule_version=8):
+    def __init__(self, trainer_count=TRAINER_COUNT, rule_version=8, trainers_per_bank=1):
         self.trainer_count = trainer_count
-        self.chain = StepChain(LAYOUT, name_trainers(trainer_count), trainer_count // 4, rule_version=rule_version)
+        trainers = name_trainers(trainer_count, trainers_per_bank)
+        self.chain = StepChain(LAYOUT, trainers, trainer_count // 4, rule_version=rule_version)
         self.rng = np.random.default_rng(0)
         self.direction = self.rng.standard_normal(LAYOUT.size)
 
@@ -30,6 +30,3 @@ class Buffers:
         """The first `member_count` trainers have `member_factor` times the direction."""
         is_member = np.arange(self.trainer_count) < member_count
         return np.outer(np.where(is_member, member_factor, other_factor), self.direction)
-
-    def get_penalties(self):
-        return read_histories(self.chain.get_state(), self.chain.trainers)["direction_penalty"]

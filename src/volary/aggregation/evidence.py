@@ -46,7 +46,7 @@ def score_opposition(
     # Only the upper half gives the deviation, or f opposed updates would widen it and mask each other.
     typical, upper = (compute_weighted_quantile(agreements, votes, share) for share in (0.5, 1 - TRIMMED_SHARE))
     deviation = max(upper - typical, typical / 2)
-    mean_margin = _update_average(mean_margin, typical - deviation, round_share)
+    mean_margin = update_average(mean_margin, typical - deviation, round_share)
     consensus = np.maximum(divide_or_zero(typical - deviation, deviation), 0.0) * (mean_margin > 0)
     shortfalls = (1 - divide_or_zero(agreements, typical) / EXPECTED_AGREEMENT_SHARE) / 2
     return MAX_INITIAL_SCORE * consensus * np.clip(shortfalls, -1.0, 1.0), mean_margin
@@ -62,7 +62,7 @@ def score_alignment(
     cosines = comparison.delta_cosines
     typical = float(compute_trimmed_mean(cosines, votes, TRIMMED_SHARE))
     spread = float(compute_trimmed_mean(np.abs(cosines - max(typical, 0.0)), votes, TRIMMED_SHARE))
-    mean_spread = _update_average(mean_spread, spread, round_share)
+    mean_spread = update_average(mean_spread, spread, round_share)
     excesses = cosines - TOLERATED_ALIGNMENT_FACTOR * max(typical, 0.0)
     tolerances = TOLERATED_ALIGNMENT * max(spread, mean_spread) * np.sqrt(influences)
     return (divide_or_zero(excesses, tolerances) - 1) / 2, mean_spread
@@ -92,5 +92,5 @@ def score_responses(
     return np.where(is_known, np.minimum(scores, MAX_SCORE), UNMEASURED_SCORE)
 
 
-def _update_average(average: float, value: float, round_share: float) -> float:
+def update_average(average: float, value: float, round_share: float) -> float:
     return average + (value - average) * round_share / AVERAGED_ROUNDS

@@ -1,6 +1,7 @@
 """Cosines between the bounded updates, and the rule that near copies share one norm budget (journal/trust.md)."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -42,21 +43,31 @@ class Comparison(NamedTuple):
     """[update, row of the reference]."""
 
 
+def sketch_updates(
+    inputs: RuleInput, bounds: Bounds, tensor_factors: Table | float = 1.0, extra_widths: Mapping[bytes, int] = {}
+) -> list[SlicedSketches]:
+    """Return the two sketches for `compare_updates`, and one for each seed in `extra_widths`, without an exchange."""
+    slice_count = inputs.batch.shard.slice_count
+    width = max(DEFAULT_SKETCH_WIDTH // slice_count, _MIN_SLICE_SKETCH_WIDTH)
+    fixed_width = min(2 * _FIXED_SKETCH_WIDTH // slice_count, _FIXED_SKETCH_WIDTH)
+    seeds, widths = [inputs.seal.seed, _FIXED_SKETCH_SEED, *extra_widths], [width, fixed_width, *extra_widths.values()]
+    return inputs.batch.compute_sliced_sketches(seeds, bounds.scales * tensor_factors, bounds.limits, widths)
+
+
 def compare_updates(
-    inputs: RuleInput, bounds: Bounds, references: Sequence[Reference], tensor_factors: Table | float = 1.0
+    inputs: RuleInput,
+    update_sketches: Sequence[SlicedSketches],
+    references: Sequence[Reference],
+    tensor_factors: Table | float = 1.0,
 ) -> Comparison:
     """This costs one exchange. The cosines' hash comes from the seal's seed, so no trainer can hide a direction."""
     shard, seed, voters = inputs.batch.shard, inputs.seal.seed, inputs.select_voters()
-    width = max(DEFAULT_SKETCH_WIDTH // shard.slice_count, _MIN_SLICE_SKETCH_WIDTH)
-    fixed_width = min(2 * _FIXED_SKETCH_WIDTH // shard.slice_count, _FIXED_SKETCH_WIDTH)
-    sketches, fixed_sketches = inputs.batch.compute_sliced_sketches(
-        [seed, _FIXED_SKETCH_SEED], bounds.scales * tensor_factors, bounds.limits, [width, fixed_width]
-    )
-    delta = sketch_delta(shard, inputs.parent_delta, seed, ~shard.layout.is_state * tensor_factors, width)
+    sketches, fixed_sketches = update_sketches
+    delta = sketch_delta(shard, inputs.parent_delta, seed, ~shard.layout.is_state * tensor_factors, sketches.width)
     get_cosines, get_delta_cosines = map(sketches.submit_cosines, [sketches.select_rows(voters), delta])
     get_fixed_norms = fixed_sketches.submit_norms()
     # A reference of an unsliced rule has other columns.
-    size = shard.slice_count * REFERENCE_ROW_COUNT * fixed_width // 8
+    size = shard.slice_count * REFERENCE_ROW_COUNT * math.ceil(fixed_sketches.width / 8)
     pending = [
         (reference, fixed_sketches.submit_cosines(fixed_sketches.unpack_signs(reference.signs, REFERENCE_ROW_COUNT)))
         for reference in references

@@ -19,7 +19,7 @@ from volary.aggregation.evidence import (
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
-from volary.aggregation.similarity import Comparison, compare_updates, compute_copy_factors
+from volary.aggregation.similarity import Comparison, compare_updates, compute_copy_factors, sketch_updates
 from volary.aggregation.state import RuleState, encode_histories, read_histories
 from volary.aggregation.trust import (
     INITIAL_DESCENT_ROUNDS,
@@ -72,7 +72,8 @@ def _weight_updates(
     record_weights: Table,
 ) -> tuple[Weighting, RuleState]:
     """Add this buffer's evidence to `histories` in place, and to the returned state."""
-    comparison, byzantine_count = compare_updates(inputs, bounds, state.references), inputs.seal.max_byzantine_count
+    comparison = compare_updates(inputs, sketch_updates(inputs, bounds), state.references)
+    byzantine_count = inputs.seal.max_byzantine_count
     # Votes and scores count by norm, or negligible updates could imitate others and erase a penalty for free.
     norms = bounds.relative_norms / boosts
     spent_shares = norms / arrivals.masses

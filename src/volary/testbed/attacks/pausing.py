@@ -1,7 +1,4 @@
-"""Sign flipping that pauses to erase the persistence limit's evidence (journal/independent-search-anchoring.md).
-
-An honest update can remove twice the evidence that a poisoned one adds, so short pauses keep most of the weight.
-"""
+"""Sign flipping that pauses to erase a filter's evidence (journal/independent-search-anchoring.md)."""
 
 from volary.testbed.attacks.interface import Attack
 from volary.testbed.attacks.standard import flip_sign

@@ -15,14 +15,36 @@ from volary.aggregation.evidence import score_alignment, score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
-from volary.aggregation.rule8.filter.conflict import record_conflicts
-from volary.aggregation.rule8.filter.limits import compute_alignment_factors, compute_cohesion_factors
-from volary.aggregation.rule8.filter.persistence import compute_persistence_factors, record_persistence
-from volary.aggregation.rule8.filter.similarity import compare_balanced_updates, compute_statistics, count_copies
-from volary.aggregation.rule8.filter.state import FilterState, decode_filter_state, encode_persistence, read_persistence
+from volary.aggregation.rule8.filter.penalty import (
+    compute_dominance_ratios,
+    compute_limits,
+    limit_excess,
+    record_scores,
+)
+from volary.aggregation.rule8.filter.reversal import (
+    PROGRESS_SEED,
+    PROGRESS_WIDTH,
+    measure_reversals,
+    record_reversals,
+    submit_progress_cosines,
+    submit_progress_update,
+    update_baselines,
+)
+from volary.aggregation.rule8.filter.similarity import compute_statistics, compute_tensor_factors, count_copies
+from volary.aggregation.rule8.filter.state import (
+    FilterState,
+    decode_filter_state,
+    encode_evidence,
+    read_evidence,
+    read_peer_evidence,
+)
+from volary.aggregation.similarity import compare_updates, sketch_updates
 from volary.aggregation.state import encode_histories, read_histories
 from volary.aggregation.trust import MAX_PENALTY, Weighting, compute_trusts, compute_votes, compute_weights
 from volary.protocol.encoding import encode_object
+
+MAX_DELTA_BUDGETS = 2.0
+"""No ordinary delta is longer. It limits how much one buffer with tiny norm bounds can add to the progress."""
 
 
 class FilterResult(NamedTuple):
@@ -43,14 +65,12 @@ def filter_updates(
     batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
     state = decode_filter_state(encoded_state, len(inputs.roster_trainers), byzantine_count)
     histories = read_histories(state, inputs.trainers)
-    persistence = read_persistence(state, histories["key"])
+    evidence = read_evidence(state, histories["key"])
     arrivals = measure_arrivals(state, histories["clock"], inputs.byzantine_count)
     boosts = compute_boosts(arrivals, record_weights)
     if is_filtering:
         bounds = compute_bounds(batch, arrivals.masses, boosts, byzantine_count, state.typical_values)
-        weighting, state = _weight_updates(
-            inputs, state, histories, persistence, arrivals, bounds, boosts, record_weights
-        )
+        weighting, state = _weight_updates(inputs, state, histories, evidence, arrivals, bounds, boosts, record_weights)
     else:
         bounds, weighting = skip_bounds(batch, boosts), Weighting(np.ones(batch.update_count), {})
     histories["clock"] = arrivals.clock
@@ -61,7 +81,7 @@ def filter_updates(
         round_length=arrivals.round_length,
         elapsed_rounds=state.elapsed_rounds + arrivals.round_share,
         trainer_rows=trainer_rows,
-        persistence_rows=encode_persistence(state, histories["key"], persistence, trainer_rows),
+        evidence_rows=encode_evidence(state, histories["key"], evidence, trainer_rows),
         typical_values=bounds.typical_values or state.typical_values,
     )
     return FilterResult(arrivals, bounds, *weighting, state.elapsed_rounds, encode_object(state))
@@ -71,46 +91,50 @@ def _weight_updates(
     inputs: RuleInput,
     state: FilterState,
     histories: NDArray[np.void],
-    persistence: NDArray[np.uint16],
+    evidence: NDArray[np.void],
     arrivals: Arrivals,
     bounds: Bounds,
     boosts: Table,
     record_weights: Table,
 ) -> tuple[Weighting, FilterState]:
-    """Add this buffer's evidence to `histories` and `persistence` in place, and to the returned state."""
+    """Add this buffer's evidence to `histories` and `evidence` in place, and to the returned state."""
     byzantine_count = inputs.seal.max_byzantine_count
-    comparison = compare_balanced_updates(inputs, bounds, boosts * arrivals.masses, state.references)
+    tensor_factors, budget_norm = compute_tensor_factors(inputs.batch, bounds, boosts * arrivals.masses)
+    *compared_sketches, sketches = sketch_updates(inputs, bounds, tensor_factors, {PROGRESS_SEED: PROGRESS_WIDTH})
+    get_progress_cosines = submit_progress_cosines(sketches, state.progress)
+    max_norm = MAX_DELTA_BUDGETS * budget_norm
+    get_progress = submit_progress_update(sketches, state.progress, inputs.parent_delta, tensor_factors, max_norm)
+    comparison = compare_updates(inputs, compared_sketches, state.references, tensor_factors)
     norms = bounds.relative_norms / boosts
-    spent_shares = norms / arrivals.masses
-    trusts = compute_trusts(histories, state.elapsed_rounds)
+    spent_shares, trusts = norms / arrivals.masses, compute_trusts(histories, state.elapsed_rounds)
     copy_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
     if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
-        limits = [copy_factors, compute_persistence_factors(persistence)]
-        return compute_weights(trusts, np.min(limits, axis=0), byzantine_count), state
+        return compute_weights(trusts, copy_factors, byzantine_count), state
 
-    votes = compute_votes(trusts, norms, byzantine_count)
+    votes, round_share = compute_votes(trusts, norms, byzantine_count), arrivals.round_share
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
-    record_conflicts(histories, statistics, norms, state.elapsed_rounds)
+    alignments, alignment_spread = score_alignment(
+        comparison, votes, np.ones_like(votes), state.alignment_spread, round_share
+    )
+    dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, boosts)
+    reversals, spread = measure_reversals(get_progress_cosines(), votes, state.progress.spread, round_share)
+    reversals *= np.sqrt(record_weights / boosts)
+    reversal_ratios = record_reversals(evidence, reversals, record_weights, *read_peer_evidence(state, inputs))
+    trusted_shares = record_scores(histories, evidence, reversal_ratios, dominance_ratios, norms, arrivals.intervals)
+    evidence["baseline"] = update_baselines(evidence["baseline"], reversals, norms, trusted_shares)
 
     responses, has_response = measure_responses(comparison, histories, arrivals)
-    stale_shares = inputs.staleness * arrivals.round_share / arrivals.intervals
+    stale_shares = inputs.staleness * round_share / arrivals.intervals
     scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
     histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)
 
-    influences = np.maximum(record_weights, 1.0) * boosts
-    alignments, spread = score_alignment(comparison, votes, influences, state.alignment_spread, arrivals.round_share)
-    alignment_ratios = 2 * alignments + 1
-    oppositions = statistics.oppositions / np.sqrt(boosts)
-    record_persistence(persistence, oppositions, alignment_ratios, norms, arrivals.intervals)
-    limits = [
-        copy_factors,
-        compute_cohesion_factors(statistics, byzantine_count),
-        compute_alignment_factors(alignment_ratios),
-        compute_persistence_factors(persistence),
-    ]
-    weighting = compute_weights(
-        compute_trusts(histories, state.elapsed_rounds), np.min(limits, axis=0), byzantine_count
+    trusts = np.minimum(
+        compute_trusts(histories, state.elapsed_rounds), compute_limits(reversal_ratios, dominance_ratios)
     )
-    merged_votes = weighting.weights * norms * record_weights
-    references = add_reference(comparison, state.references, histories, arrivals, merged_votes)
-    return weighting, replace(state, references=references, alignment_spread=spread)
+    cohesion_factors = np.maximum(limit_excess(statistics.cohesions), 1 / max(byzantine_count, 1))
+    weighting = compute_weights(trusts, np.minimum(copy_factors, cohesion_factors), byzantine_count)
+    references = add_reference(
+        comparison, state.references, histories, arrivals, weighting.weights * norms * record_weights
+    )
+    progress = replace(get_progress(), spread=spread)
+    return weighting, replace(state, references=references, progress=progress, alignment_spread=alignment_spread)

@@ -1,5 +1,6 @@
 """The cosines of a buffer's updates, and the statistics that the filter takes from them."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -8,10 +9,8 @@ from numpy.typing import NDArray
 from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.evidence import TRIMMED_SHARE
-from volary.aggregation.interface import RuleInput
-from volary.aggregation.kernels import Table
-from volary.aggregation.similarity import COPY_DISTANCE_SHARE, Comparison, compare_updates, find_nearest_distances
-from volary.aggregation.state import Reference
+from volary.aggregation.kernels import Table, UpdateBatch
+from volary.aggregation.similarity import COPY_DISTANCE_SHARE, Comparison, find_nearest_distances
 
 FULL_TENSOR_SIZE = 2000
 """Tensors of at least this size count equally in a cosine, and smaller ones in proportion to their size."""
@@ -33,17 +32,14 @@ class Statistics(NamedTuple):
     """How much more than is tolerated each update resembles a group of at most f updates of other banks."""
 
 
-def compare_balanced_updates(
-    inputs: RuleInput, bounds: Bounds, budgets: Table, references: tuple[Reference, ...]
-) -> Comparison:
+def compute_tensor_factors(batch: UpdateBatch, bounds: Bounds, budgets: Table) -> tuple[Table, float]:
     """Divide each tensor by its norm bound, so that no tensor with a small norm can hide an attack.
 
-    `budgets` are the multiples of those bounds that the updates may spend.
+    `budgets` are the multiples of those bounds that the updates may spend. Also return the norm of one budget.
     """
-    batch = inputs.batch
     norm_bounds = (bounds.scales * np.sqrt(batch.statistics.squared_norms) / budgets[:, None]).max(axis=0)
-    factors = divide_or_zero(np.sqrt(np.minimum(np.diff(batch.layout.offsets) / FULL_TENSOR_SIZE, 1.0)), norm_bounds)
-    return compare_updates(inputs, bounds, references, factors)
+    shares = np.minimum(np.diff(batch.layout.offsets) / FULL_TENSOR_SIZE, 1.0) * (norm_bounds > 0)
+    return divide_or_zero(np.sqrt(shares), norm_bounds), math.sqrt(sum_in_order(shares))
 
 
 def compute_statistics(
