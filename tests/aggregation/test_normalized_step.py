@@ -1,7 +1,10 @@
 """The optimizer of rule version 8. In the first version, the iterate is (1 + lookahead) * delta."""
 
+import datetime
+
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tests.support.steps import StepChain, name_trainers
@@ -9,13 +12,16 @@ from volary.aggregation.rule8.optimizer import (
     FINAL_LEARNING_RATE,
     INITIAL_LEARNING_RATE,
     MAX_MEDIAN_AGE,
+    Schedule,
     compute_learning_rate,
 )
 from volary.aggregation.rule8.rule import MAX_UNDISCOUNTED_AGE
 from volary.codec.layout import Layout
+from volary.protocol.privacy import PrivacyPolicy
 
 LAYOUT = Layout([("bias", (64,)), ("weight", (32, 24))])
-RATE = compute_learning_rate(0.5, np.zeros(1)) * 0.5
+PRIVACY_POLICY = PrivacyPolicy(start_time=datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC))
+RATE = compute_learning_rate(0.5, np.zeros(1), Schedule(100, 100 / 15)) * 0.5
 
 
 def compute_first_step(updates, rule="unfiltered", byzantine_count=1):
@@ -75,19 +81,41 @@ def test_learning_rate_falls_with_time_and_with_the_median_age():
     assert compute_learning_rate(0, 4 * fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE / 4)
 
 
+def measure_rates(record_counts, version_count, privacy=UNSET):
+    """Return the rates of a vector and of a lookup table. Four trainers' buffer is half a round."""
+    layout = Layout([("bias", (64,)), ("table", (256, 2))])
+    chain = StepChain(layout, name_trainers(4), 1, "unfiltered")
+    chain.roster = replace(chain.roster, privacy=privacy)
+    for trainer, count in zip(chain.trainers, record_counts, strict=False):
+        chain.roster.members[trainer] = replace(chain.roster.members[trainer], record_count=count)
+    iterates = []
+    for _ in range(version_count):
+        change = chain.commit_updates(dict.fromkeys(range(4), np.ones(layout.size)))
+        iterates.append(chain.model + chain.manifest.lookahead * change)
+    step = layout.split(iterates[-1] - iterates[-2])
+    return 2 * step["bias"].mean(), 2 * step["table"].mean()
+
+
 @pytest.mark.parametrize(
     ("record_counts", "expected_ratio"),
-    [([], 1), ([10_000] * 4, 1), ([10**7], 1.6), ([10**9] * 4, 2.4)],
+    [([], 1.7), ([10_000] * 4, 1), ([10**7], 1.7), ([10**9] * 4, 2.6)],
     ids=["undeclared", "small", "partly_declared", "large"],
 )
 def test_rate_outside_lookup_tables_stays_high_for_longer_with_more_records(record_counts, expected_ratio):
-    layout = Layout([("bias", (64,)), ("table", (256, 2))])
-    chain = StepChain(layout, name_trainers(4), 1, "unfiltered")
-    for trainer, count in zip(chain.trainers, record_counts, strict=False):
-        chain.roster.members[trainer] = replace(chain.roster.members[trainer], record_count=count)
-    for _ in range(60):
-        change = layout.split(chain.commit_updates(dict.fromkeys(range(4), np.ones(layout.size))))
-    assert change["bias"].mean() / change["table"].mean() == pytest.approx(expected_ratio, rel=0.1)
+    vector_rate, table_rate = measure_rates(record_counts, 60)
+    assert vector_rate / table_rate == pytest.approx(expected_ratio, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("record_count", "privacy", "expected_rate"),
+    [(10_000, UNSET, 0.1), (15_000_000, UNSET, 0.4), (10**9, UNSET, 1.0), (10**9, PRIVACY_POLICY, 0.1)],
+    ids=["small", "medium", "large", "private"],
+)
+def test_final_rate_outside_lookup_tables_follows_the_records(record_count, privacy, expected_rate, monkeypatch):
+    monkeypatch.setattr(
+        "volary.aggregation.rule8.rule.compute_learning_rate", lambda _, *others: compute_learning_rate(1e9, *others)
+    )
+    assert measure_rates([record_count] * 4, 40, privacy) == pytest.approx((expected_rate, 0.1), rel=0.05)
 
 
 def test_update_is_discounted_only_beyond_the_age_of_a_slow_link():
@@ -106,7 +134,7 @@ def test_iterate_takes_whole_steps_and_versions_average_its_noise():
     for version in range(1, 121):
         update = 1 - iterate + rng.normal(0, 0.1, 10)
         change = chain.commit_updates(dict.fromkeys(range(10), update))
-        expected = iterate + 0.5 * compute_learning_rate(version / 2, np.zeros(1)) * update
+        expected = iterate + 0.5 * compute_learning_rate(version / 2, np.zeros(1), Schedule(100, 100 / 15)) * update
         iterate = chain.model + chain.manifest.lookahead * change
         np.testing.assert_allclose(iterate, expected, atol=0.02)
         errors.append((iterate - 1, chain.model - 1))

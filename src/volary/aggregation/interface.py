@@ -30,6 +30,8 @@ class RuleInput:
     """By trainer of the whole roster. A trainer without a declared count is absent."""
     parent_lookahead: float
     parent_delta: bytes
+    is_private: bool = False
+    """Whether the roster requires differential privacy."""
     lookahead_share: float = 1.0
     """The share of all but f updates that name a rebased version. The others were trained without lookahead."""
 

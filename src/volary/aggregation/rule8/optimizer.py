@@ -6,6 +6,7 @@ falls with the number of banks and with the progress of training, while the step
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -29,15 +30,31 @@ MAX_RESCALING = 64.0
 INITIAL_LEARNING_RATE = 2.5
 FINAL_LEARNING_RATE = 0.1
 MIN_ANNEALING_ROUNDS = 15.0
-"""The rate is then halfway between the two. Lookup tables always have this value: they gain little from a high rate,
-and one bank can steer the rows that only it reads."""
+"""These two are the shortest schedule. Lookup tables always have it: they gain little from a high rate, and one bank
+can steer the rows that only it reads."""
+MAX_FINAL_RATE_FACTOR = 10.0
+"""The final rate sets how soon an old chain learns a new pattern. Above 1, a loop that converges locally overshoots."""
 MAX_ANNEALING_ROUNDS = 300.0
 RECORDS_PER_ANNEALING_ROUND = 1_000_000
-"""Of the whole roster. With fewer records, a longer phase at a high rate would memorize them."""
+"""Of the whole roster. With fewer records, a high rate would memorize them. The updates cannot replace this count:
+successive steps agree most when they memorize (journal/server-rate.md)."""
+DEFAULT_RECORD_COUNT = 10_000_000
+"""Of each trainer, if the roster declares no count. Too low a value costs far more than too high a value."""
 MAX_MEDIAN_AGE = 0.6
 """In rounds. The amplitude of an oscillation is the rate times the delay, so the rate falls beyond this age."""
 
 _CHUNK_SIZE = 2**16
+
+
+class Schedule(NamedTuple):
+    """The rate falls from INITIAL_LEARNING_RATE, and is halfway to its final value after `annealing_rounds`."""
+
+    annealing_rounds: float
+    final_rate_factor: float
+    """Of FINAL_LEARNING_RATE."""
+
+
+SHORTEST_SCHEDULE = Schedule(MIN_ANNEALING_ROUNDS, 1.0)
 
 
 def compute_step(
@@ -66,16 +83,18 @@ def compute_step(
     return step, float(divide_or_zero(total * total, sum_in_order(factors * factors * squared_norms)))
 
 
-def compute_annealing_rounds(inputs: RuleInput) -> float:
-    """A trainer without a record count has the median count. A roster without any counts as small."""
-    counts = np.array([*inputs.record_counts.values()] or [0], np.float64)
+def compute_schedule(inputs: RuleInput) -> Schedule:
+    """A trainer without a record count has the median count. A private trainer's noise accumulates with the rate."""
+    counts = np.array([*inputs.record_counts.values()] or [DEFAULT_RECORD_COUNT], np.float64)
     record_count = float(sum_in_order(counts)) + (len(inputs.roster_trainers) - len(counts)) * compute_median(counts)
-    return min(max(record_count / RECORDS_PER_ANNEALING_ROUND, MIN_ANNEALING_ROUNDS), MAX_ANNEALING_ROUNDS)
+    rounds = min(max(record_count / RECORDS_PER_ANNEALING_ROUND, MIN_ANNEALING_ROUNDS), MAX_ANNEALING_ROUNDS)
+    return Schedule(rounds, 1.0 if inputs.is_private else min(rounds / MIN_ANNEALING_ROUNDS, MAX_FINAL_RATE_FACTOR))
 
 
-def compute_learning_rate(elapsed_rounds: float, ages: Table, annealing_rounds: float = MIN_ANNEALING_ROUNDS) -> float:
+def compute_learning_rate(elapsed_rounds: float, ages: Table, schedule: Schedule = SHORTEST_SCHEDULE) -> float:
     """Return the number of steps per round. `ages` are the rounds since each update's work was last rebased."""
-    rate = FINAL_LEARNING_RATE + (INITIAL_LEARNING_RATE - FINAL_LEARNING_RATE) / (1 + elapsed_rounds / annealing_rounds)
+    final_rate = FINAL_LEARNING_RATE * schedule.final_rate_factor
+    rate = final_rate + (INITIAL_LEARNING_RATE - final_rate) / (1 + elapsed_rounds / schedule.annealing_rounds)
     return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
 
 

@@ -10,7 +10,7 @@ from volary.aggregation.interface import RuleInput, RuleOutput, SlicedRule
 from volary.aggregation.model_state import merge_model_state
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.rule8.filter import filter_updates
-from volary.aggregation.rule8.optimizer import compute_annealing_rounds, compute_learning_rate, compute_step
+from volary.aggregation.rule8.optimizer import compute_learning_rate, compute_schedule, compute_step
 from volary.aggregation.step_size import compute_staleness_discounts
 
 MAX_UNDISCOUNTED_AGE = 4.0
@@ -33,7 +33,7 @@ class NormalizedRule(SlicedRule):
         weights = filtered.weights * compute_staleness_discounts(ages, MAX_UNDISCOUNTED_AGE)
         votes = weights * record_weights * masses
 
-        rate = compute_learning_rate(filtered.elapsed_rounds, ages, compute_annealing_rounds(inputs))
+        rate = compute_learning_rate(filtered.elapsed_rounds, ages, compute_schedule(inputs))
         table_rate = compute_learning_rate(filtered.elapsed_rounds, ages)
         change, entry_count = compute_step(inputs, filtered.bounds, votes, masses, table_rate / rate)
         averaged_rounds = min(AVERAGED_SHARE * filtered.elapsed_rounds, MAX_AVERAGED_ROUNDS)

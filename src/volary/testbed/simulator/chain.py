@@ -49,7 +49,7 @@ class SimulatedChain:
         self._settings, self._layout, self._model = settings, layout, model
         self._step_function: StepFunction = step_function or pkgutil.resolve_name(settings.step_function)
         members = {
-            trainer_id: Member(Role.TRAINER, (), record_count=count)
+            trainer_id: Member(Role.TRAINER, (), record_count=count if settings.are_record_counts_declared else None)
             for trainer_id, count in zip(settings.get_trainer_ids(), record_counts, strict=True)
         }
         self.roster = Roster(0, None, settings.derive_parameters(), members)

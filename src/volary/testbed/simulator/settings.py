@@ -31,6 +31,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     mean_record_count: PositiveCount = 20_000
     stream: Consortium | None = None
     """If set, a trainer has 1 to 40 million records instead of `mean_record_count`, and some banks are unusual."""
+    are_record_counts_declared: bool = True
+    """In the roster. `volary consortium add` declares none unless it is given one."""
     late_pattern_seconds: Positive | None = None
     """When a new pattern appears at ten banks. The central model has it from the start."""
     model: str = REFERENCE_MODEL
