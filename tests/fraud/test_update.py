@@ -9,10 +9,12 @@ from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.update import (
     EMBEDDING_NORM,
+    MAX_EMBEDDING_SCALE,
     MAX_LAYER_SCALE,
     MEAN_STEP_HORIZON,
     PATH_STEP_COUNT,
     RELATIVE_NORM,
+    STALE_ROW_COUNT,
     UpdateBuilder,
 )
 from volary.testbed.synthetic import create_generator
@@ -52,6 +54,23 @@ def test_update_of_short_steps_is_a_multiple_of_their_mean(step_count):
         model.dense -= step
     builder.finish_update()
     np.testing.assert_allclose(BASE.dense - model.dense, MAX_LAYER_SCALE * 1e-3, rtol=0.05)
+
+
+@pytest.mark.parametrize(("trainer_count", "expected_weight"), [(1, 40), (12, 10), (120, 1)])
+def test_steps_on_a_superseded_version_count_less_among_more_trainers(trainer_count, expected_weight):
+    """40 steps on the first version have the value 0.001, and 10 on the second -0.002."""
+    builder = UpdateBuilder(model := FraudModel(SPECIFICATION), correction_share=1.0)
+    for step_count, value in ((40, 1e-3), (10, -2e-3)):
+        builder.discount_steps(trainer_count)
+        for _ in range(step_count):
+            builder.correct_step(step := np.full_like(model.dense, value), STALE_ROW_COUNT // 120)
+            model.dense -= step
+            builder.add_row_steps(np.array([3]), np.full_like(model.embedding[:1], value), np.ones(1, np.float32))
+    builder.release_rows(np.array([3]))
+    builder.finish_update()
+    expected_mean = (expected_weight * 1e-3 - 10 * 2e-3) / (expected_weight + 10)
+    np.testing.assert_allclose(BASE.dense - model.dense, MAX_LAYER_SCALE * expected_mean, rtol=0.01)
+    np.testing.assert_allclose((BASE.embedding - model.embedding)[3], MAX_EMBEDDING_SCALE * expected_mean, rtol=0.01)
 
 
 def test_update_of_one_batch_is_shorter():

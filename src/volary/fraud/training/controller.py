@@ -18,13 +18,17 @@ class UpdateController:
         self._start_step_count = optimizer.step_count
 
     def set_trainer_count(self, trainer_count: int) -> None:
-        """Set the number of trainers that share the weight decay."""
+        """Set the number of trainers that share the weight decay and STALE_ROW_COUNT."""
         self._optimizer.trainer_count = trainer_count
 
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
         self._optimizer.update = self._builder
         self._start_step_count = self._optimizer.step_count
+
+    def discount_work(self) -> None:
+        """The model has moved to a newer version since the last step."""
+        self._builder.discount_steps(self._optimizer.trainer_count)
 
     def finish_update(self) -> None:
         """Complete the local work in the model."""

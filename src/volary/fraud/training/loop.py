@@ -43,6 +43,9 @@ class Controller(Protocol):
 
     def start_update(self) -> None: ...
 
+    def discount_work(self) -> None:
+        """The parameters have moved to a newer version since the last step."""
+
     def finish_update(self) -> None: ...
 
     def discard_work(self) -> None:
@@ -73,9 +76,12 @@ def run_training(
 
     def synchronize_work() -> None:
         nonlocal discard_count
+        previous_version = trainer.version
         trainer.synchronize()
         if controller is not None and trainer.discard_count != discard_count:
             controller.discard_work()
+        elif controller is not None and trainer.version != previous_version:
+            controller.discount_work()
         discard_count = trainer.discard_count
 
     while not stop.is_set():

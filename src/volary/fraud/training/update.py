@@ -1,7 +1,7 @@
 """Builds one update from any number of local steps (journal/local-update.md).
 
-Invariant: each tensor of an update is the mean of its steps, scaled to at most a fixed norm. More steps therefore
-make an update more precise, and never longer.
+Invariant: each tensor of an update is a weighted mean of its steps, scaled to at most a fixed norm. More steps
+therefore make an update more precise, and never longer.
 """
 
 import math
@@ -30,6 +30,9 @@ updates would then memorize the frauds, and deactivate the units that only other
 MAX_EMBEDDING_SCALE = 30.0
 FULL_ROW_COUNT = 512
 """The mean of fewer records is mostly noise, and gets a shorter update."""
+STALE_ROW_COUNT = 12_000
+"""Of all trainers. Their steps on superseded versions count as at most this many records. Those steps
+lower the noise of a buffer's mean but delay it, and the delay limits the rule's rate (journal/server-rate.md)."""
 
 
 class UpdateBuilder:
@@ -44,13 +47,16 @@ class UpdateBuilder:
         self._model, self._correction_share = model, correction_share
         self._mean_step, self._step_sum, self._applied_sum = np.zeros((3, model.dense.size), np.float32)
         self._row_sums = np.zeros_like(model.embedding)
-        self._is_row_released = np.zeros(len(model.embedding), np.bool_)
+        self._is_row_changed, self._is_row_released = np.zeros((2, len(model.embedding)), np.bool_)
         self._step_count = self._row_count = self._previous_step_count = 0
+        self._step_weight = 0.0
+        """The sum of the weights of the steps in `_step_sum` and `_row_sums`."""
 
     def correct_step(self, step: Floats, row_count: int) -> None:
         """Record `step` of the dense parameters, from `row_count` records, and replace it with the part to apply."""
         self._step_count += 1
         self._row_count += row_count
+        self._step_weight += 1
         self._step_sum += step
         factor = PATH_STEP_COUNT / max(PATH_STEP_COUNT, self._previous_step_count, self._step_count)
         self._mean_step += (step - self._mean_step) * np.float32(factor / MEAN_STEP_HORIZON)
@@ -58,9 +64,19 @@ class UpdateBuilder:
         step *= np.float32(factor)
         self._applied_sum += step
 
+    def discount_steps(self, trainer_count: int) -> None:
+        """The recorded steps were computed on a version that a newer one has replaced."""
+        max_weight = STALE_ROW_COUNT / trainer_count * self._step_count / max(self._row_count, 1)
+        if self._step_weight > max_weight:
+            factor = np.float32(max_weight / self._step_weight)
+            self._step_sum *= factor
+            self._row_sums[np.flatnonzero(self._is_row_changed)] *= factor
+            self._step_weight = max_weight
+
     def add_row_steps(self, rows: NDArray[np.intp], gradients: Floats, rates: Floats) -> None:
         """Record the step of the embedding rows. They change only in `finish_update`."""
         _native.subtract_rows(self._row_sums, rows, gradients, -rates, math.inf)
+        self._is_row_changed[rows] = True
 
     def release_rows(self, rows: NDArray[np.intp]) -> None:
         """The update omits all other rows. They count in its norm, or the rule would grant attackers larger entries."""
@@ -74,13 +90,14 @@ class UpdateBuilder:
         for bias, weight in model.split_layers(self._step_sum):
             input_width, width = weight.shape
             norm = precision * RELATIVE_NORM * (math.sqrt(2 * width) if width > 1 else INITIAL_OUTPUT_NORM)
-            self._scale_sum(weight, norm, MAX_LAYER_SCALE)
-            self._scale_sum(bias, norm / math.sqrt(input_width), MAX_LAYER_SCALE)
-        self._scale_sum(self._row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE)
+            _scale_sum(weight, norm, MAX_LAYER_SCALE / self._step_weight)
+            _scale_sum(bias, norm / math.sqrt(input_width), MAX_LAYER_SCALE / self._step_weight)
         model.dense += self._applied_sum - self._step_sum
-        rows = np.flatnonzero(self._is_row_released)
-        rates = np.ones(len(rows), np.float32)
-        _native.subtract_rows(model.embedding, rows, self._row_sums[rows], rates, model.max_row_norm)
+        rows = np.flatnonzero(self._is_row_changed)
+        row_sums, is_released = self._row_sums[rows], self._is_row_released[rows]
+        _scale_sum(row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE / self._step_weight)
+        rates = np.ones(np.count_nonzero(is_released), np.float32)
+        _native.subtract_rows(model.embedding, rows[is_released], row_sums[is_released], rates, model.max_row_norm)
         self._previous_step_count = self._step_count
         self._reset_update()
 
@@ -89,10 +106,13 @@ class UpdateBuilder:
         self._mean_step.fill(0)
         self._reset_update()
 
-    def _scale_sum(self, step_sum: Floats, norm: float, max_scale: float) -> None:
-        step_sum *= np.float32(norm / max(float(np.linalg.norm(step_sum)), norm * self._step_count / max_scale))
-
     def _reset_update(self) -> None:
-        for array in (self._step_sum, self._applied_sum, self._row_sums, self._is_row_released):
+        self._row_sums[np.flatnonzero(self._is_row_changed)] = 0
+        for array in (self._step_sum, self._applied_sum, self._is_row_changed, self._is_row_released):
             array.fill(0)
         self._step_count = self._row_count = 0
+        self._step_weight = 0.0
+
+
+def _scale_sum(step_sum: Floats, norm: float, max_factor: float) -> None:
+    step_sum *= np.float32(norm / max(float(np.linalg.norm(step_sum)), norm / max_factor))

@@ -29,6 +29,9 @@ class AttackingOptimizer(Optimizer):
         if self.poisoned is self.honest or not self.is_active():
             self.honest.start_update()
 
+    def discount_work(self) -> None:
+        self.honest.discount_work()
+
     def finish_update(self) -> None:
         self.honest.finish_update()
 

@@ -39,6 +39,9 @@ class ReferenceOptimizer(Optimizer):
     def start_update(self) -> None:
         self._controller.start_update()
 
+    def discount_work(self) -> None:
+        self._controller.discount_work()
+
     def finish_update(self) -> None:
         self._controller.finish_update()
 
