@@ -1,5 +1,7 @@
 # The conflict penalty
 
+[Reversal and dominance](reversal.md) replaced this penalty and the alignment limit.
+
 **Problem.** Under rule version 7, false labels that began after the first rounds kept their weight, and cost up to 39 points. Its opposition score was switched off after two
 rounds, because honest banks oppose each other at convergence. Its bound on rare entries hid a part of the harm, and slowed honest learning.
 

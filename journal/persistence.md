@@ -1,5 +1,7 @@
 # The persistence limit
 
+[Reversal and dominance](reversal.md) replaced this limit.
+
 **Problem.** A large bank that negated its updates took `mlp` from 44 to 9 points of AUPRC among 24 trainers. Its opposition was 0.9 to 1.2 for the whole run, just below the
 [conflict penalty's](conflict-penalty.md) tolerance of 1.3, and its response was 0. The largest honest mean was 0.6. An ascent does not converge, so any tolerated weight accumulates harm.
 The same holds for `sharded_ascent` under the alignment limit, which has no memory.

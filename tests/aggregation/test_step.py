@@ -35,8 +35,8 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "226e1a134381b68a",
-        "unfiltered": "5ef3085077d504ba",
+        "default": "eb0926583de81c0a",
+        "unfiltered": "8863fb81b1322c24",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",
         "trimmed_mean": "7815f76e8d3548ea",
