@@ -17,6 +17,7 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
 from volary.aggregation.rule8.filter.penalty import (
     compute_dominance_ratios,
+    compute_group_factors,
     compute_limits,
     limit_excess,
     record_scores,
@@ -24,6 +25,7 @@ from volary.aggregation.rule8.filter.penalty import (
 from volary.aggregation.rule8.filter.reversal import (
     PROGRESS_SEED,
     PROGRESS_WIDTH,
+    REVERSAL_PER_OPPOSITION,
     measure_reversals,
     record_reversals,
     submit_progress_cosines,
@@ -118,8 +120,10 @@ def _weight_updates(
     )
     dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, boosts)
     reversals, spread = measure_reversals(get_progress_cosines(), votes, state.progress.spread, round_share)
+    reversals += REVERSAL_PER_OPPOSITION * statistics.oppositions / (boosts * boosts)
     reversals *= np.sqrt(record_weights / boosts)
     reversal_ratios = record_reversals(evidence, reversals, record_weights, *read_peer_evidence(state, inputs))
+    reversal_ratios *= compute_group_factors(statistics)
     trusted_shares = record_scores(histories, evidence, reversal_ratios, dominance_ratios, norms, arrivals.intervals)
     evidence["baseline"] = update_baselines(evidence["baseline"], reversals, norms, trusted_shares)
 

@@ -16,12 +16,16 @@ TOLERATED_DOMINANCE = 1.25
 MIN_ALIGNMENT = -0.5
 """An update that resists the model's movement offsets at most this much opposition."""
 MAX_COHESION = 2.0
-"""Up to this, the opposition counts with the square of the cohesion. Banks that share a new pattern are not opposed."""
 DOMINANCE_SCORE, REVERSAL_SCORE = 0.5, 2.0
 """Per round and per tolerance of excess. A round's score is between -1 and 1."""
 RECOVERY_ROUNDS = 50.0
 MAX_UNLIMITED_DOMINANCE = 1.8
 """In tolerances. The dominance of one update is noisy."""
+
+
+def compute_group_factors(statistics: Statistics) -> Table:
+    """Multiply an opposition or a reversal. Banks that share a new pattern are cohesive too, but have neither."""
+    return np.asarray(np.square(np.clip(statistics.cohesions, 1.0, MAX_COHESION)))
 
 
 def compute_dominance_ratios(alignments: Table, statistics: Statistics, record_weights: Table, boosts: Table) -> Table:
@@ -30,7 +34,7 @@ def compute_dominance_ratios(alignments: Table, statistics: Statistics, record_w
     A boosted update is stale and has little noise, so an honest one is more aligned and far more opposed than others.
     """
     fast_shares = 1 / (boosts * boosts)
-    oppositions = fast_shares * statistics.oppositions * np.square(np.clip(statistics.cohesions, 1.0, MAX_COHESION))
+    oppositions = fast_shares * statistics.oppositions * compute_group_factors(statistics)
     factors = (1 + fast_shares * (np.sqrt(record_weights) - 1)) / (boosts * TOLERATED_DOMINANCE)
     return np.asarray((np.maximum(alignments, MIN_ALIGNMENT) + oppositions) * factors)
 

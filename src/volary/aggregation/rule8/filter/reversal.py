@@ -27,6 +27,9 @@ BASELINE_RANGE = (-2.0, 5.0)
 BASELINE_ROUNDS = 10.0
 EXCLUDED_BASELINE = 1.0
 """A model without an honest bank's updates fits its records worse. That must not keep the bank excluded."""
+MAX_EXPECTED_SPREADS = 2.0
+REVERSAL_PER_OPPOSITION = 3.0
+"""Other banks oppose a lone attacker no more than some honest trainers, but suddenly, and a victim not at all."""
 MIN_SPREAD = 0.016
 """The standard error of a sketched cosine."""
 
@@ -78,13 +81,13 @@ def submit_progress_update(
 def measure_reversals(cosines: Table, votes: Table, mean_spread: float, round_share: float) -> tuple[Table, float]:
     """Return how far each of `cosines` is below the typical one, in spreads, and the new `mean_spread`.
 
-    At most one spread is expected, so an update that is orthogonal to the progress stays within the tolerance.
+    The typical one is capped, so an update that is orthogonal to the progress stays within the tolerance.
     """
     typical = float(compute_trimmed_mean(cosines, votes, TRIMMED_SHARE))
     spread = float(compute_trimmed_mean(np.abs(cosines - typical), votes, TRIMMED_SHARE))
     mean_spread = update_average(mean_spread, spread, round_share) if mean_spread else spread
     unit = max(mean_spread, MIN_SPREAD)
-    return (min(typical, unit) - cosines) / unit, mean_spread
+    return (min(typical, MAX_EXPECTED_SPREADS * unit) - cosines) / unit, mean_spread
 
 
 def record_reversals(
