@@ -243,10 +243,7 @@ def test_good_scores_shorten_no_suspension():
     assert compute_trusts(histories, SUSPENSION_ROUNDS) == 1
 
 
-@pytest.mark.parametrize(
-    "buffer_count",
-    [pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/test-review.md")), 3],
-)
+@pytest.mark.parametrize("buffer_count", [1, 3])
 def test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other(buffer_count):
     chain, rng = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
     direction = rng.standard_normal(LAYOUT.size)

@@ -35,7 +35,7 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "eb0926583de81c0a",
+        "default": "577c6ccb3008b64e",
         "unfiltered": "8863fb81b1322c24",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",

@@ -45,6 +45,8 @@ from volary.aggregation.state import encode_histories, read_histories
 from volary.aggregation.trust import MAX_PENALTY, Weighting, compute_trusts, compute_votes, compute_weights
 from volary.protocol.encoding import encode_object
 
+FULL_EVIDENCE_BUFFER_SIZE = 8
+"""In a smaller buffer, the typical values are so noisy that honest trainers exceed the tolerances for a few rounds."""
 MAX_DELTA_BUDGETS = 2.0
 """No ordinary delta is longer. It limits how much one buffer with tiny norm bounds can add to the progress."""
 
@@ -124,7 +126,11 @@ def _weight_updates(
     reversals *= np.sqrt(record_weights / boosts)
     reversal_ratios = record_reversals(evidence, reversals, record_weights, *read_peer_evidence(state, inputs))
     reversal_ratios *= compute_group_factors(statistics)
-    trusted_shares = record_scores(histories, evidence, reversal_ratios, dominance_ratios, norms, arrivals.intervals)
+    precision = min(inputs.seal.buffer_size / FULL_EVIDENCE_BUFFER_SIZE, 1.0)
+    score_weights = norms * precision * precision
+    trusted_shares = record_scores(
+        histories, evidence, reversal_ratios, dominance_ratios, score_weights, arrivals.intervals
+    )
     evidence["baseline"] = update_baselines(evidence["baseline"], reversals, norms, trusted_shares)
 
     responses, has_response = measure_responses(comparison, histories, arrivals)
