@@ -50,7 +50,9 @@ def test_reversal_counts_by_the_mean_of_its_bank(member_count, min_weight, max_w
     """Half of the bank's trainers are in each buffer."""
     buffers, weights = create_trained_buffers(trainers_per_bank=4), []
     for version in range(30):
-        updates = buffers.rng.standard_normal((TRAINER_COUNT, LAYOUT.size)) + buffers.create_shifts(member_count, -0.16, 0)
+        updates = buffers.rng.standard_normal((TRAINER_COUNT, LAYOUT.size)) + buffers.create_shifts(
+            member_count, -0.16, 0
+        )
         absent = {0, 1} if version % 2 else {2, 3}
         buffers.chain.commit_updates({index: updates[index] for index in range(TRAINER_COUNT) if index not in absent})
         weights.append(buffers.chain.get_weights().get(0, 0.0))

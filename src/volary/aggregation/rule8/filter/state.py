@@ -57,4 +57,4 @@ def encode_evidence(state: FilterState, keys: NDArray[np.uint64], rows: NDArray[
     new_keys = np.frombuffer(trainer_rows, HISTORY_TYPE)["key"]
     new_rows, is_retained = read_evidence(state, new_keys), np.isin(keys, new_keys)
     new_rows[np.searchsorted(new_keys, keys[is_retained])] = rows[is_retained]
-    return (new_rows.view("<f2") + np.float16(0)).astype("<f2").tobytes()  # Replaces -0.0, like `encode_histories`.
+    return np.asarray(new_rows.view("<f2") + np.float16(0), "<f2").tobytes()  # Replaces -0.0, like `encode_histories`.
