@@ -81,11 +81,11 @@ def test_learning_rate_falls_with_time_and_with_the_median_age():
     assert compute_learning_rate(0, 4 * fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE / 4)
 
 
-def measure_rates(record_counts, version_count, privacy=UNSET):
+def measure_rates(record_counts, version_count, **roster_fields):
     """Return the rates of a vector and of a lookup table. Four trainers' buffer is half a round."""
     layout = Layout([("bias", (64,)), ("table", (256, 2))])
     chain = StepChain(layout, name_trainers(4), 1, "unfiltered")
-    chain.roster = replace(chain.roster, privacy=privacy)
+    chain.roster = replace(chain.roster, **roster_fields)
     for trainer, count in zip(chain.trainers, record_counts, strict=False):
         chain.roster.members[trainer] = replace(chain.roster.members[trainer], record_count=count)
     iterates = []
@@ -107,15 +107,21 @@ def test_rate_outside_lookup_tables_stays_high_for_longer_with_more_records(reco
 
 
 @pytest.mark.parametrize(
-    ("record_count", "privacy", "expected_rate"),
-    [(10_000, UNSET, 0.1), (15_000_000, UNSET, 0.4), (10**9, UNSET, 1.0), (10**9, PRIVACY_POLICY, 0.1)],
-    ids=["small", "medium", "large", "private"],
+    ("record_count", "roster_fields", "expected_rate"),
+    [
+        (10_000, {}, 0.1),
+        (15_000_000, {}, 0.4),
+        (10**9, {}, 1.0),
+        (10**9, {"privacy": PRIVACY_POLICY}, 0.1),
+        (10**9, {"requires_certificates": UNSET}, 0.1),
+    ],
+    ids=["small", "medium", "large", "private", "upgrading"],
 )
-def test_final_rate_outside_lookup_tables_follows_the_records(record_count, privacy, expected_rate, monkeypatch):
+def test_final_rate_outside_lookup_tables_follows_the_records(record_count, roster_fields, expected_rate, monkeypatch):
     monkeypatch.setattr(
         "volary.aggregation.rule8.rule.compute_learning_rate", lambda _, *others: compute_learning_rate(1e9, *others)
     )
-    assert measure_rates([record_count] * 4, 40, privacy) == pytest.approx((expected_rate, 0.1), rel=0.05)
+    assert measure_rates([record_count] * 4, 40, **roster_fields) == pytest.approx((expected_rate, 0.1), rel=0.05)
 
 
 def test_update_is_discounted_only_beyond_the_age_of_a_slow_link():

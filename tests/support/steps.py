@@ -26,7 +26,8 @@ class StepChain:
         self.rule_version = rule_version
         self.layout, self.trainers, self.delta_byte_budget = layout, trainers, delta_byte_budget
         parameters = Parameters(2 * byzantine_count + 1, byzantine_count, max_staleness=8, rule=rule)
-        self.roster = Roster(0, None, parameters, dict.fromkeys(trainers, Member(Role.TRAINER, ())))
+        members = dict.fromkeys(trainers, Member(Role.TRAINER, ()))
+        self.roster = Roster(0, None, parameters, members, requires_certificates=True)
         self.record, self.delta = VersionRecord(), b""
         self.manifest = Manifest(0, None, compute_hash(b"genesis"), compute_hash(encode_object(self.record)))
         self.model = np.zeros(layout.size, np.float32)

@@ -32,6 +32,8 @@ class RuleInput:
     parent_delta: bytes
     is_private: bool = False
     """Whether the roster requires differential privacy."""
+    is_upgrading: bool = False
+    """Whether the roster still admits trainers of release 0.7.0."""
     lookahead_share: float = 1.0
     """The share of all but f updates that name a rebased version. The others were trained without lookahead."""
 

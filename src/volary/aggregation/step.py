@@ -149,6 +149,7 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         parent_lookahead=inputs.parent.lookahead or 0.0,
         parent_delta=_read_parent_delta(inputs),
         is_private=bool(inputs.roster.privacy),
+        is_upgrading=not inputs.roster.requires_certificates,
         lookahead_share=min(1.0, rebased_count / max(1, len(entries) - inputs.seal.max_byzantine_count)),
     )
     return rule.aggregate_updates(rule_input)

@@ -85,6 +85,8 @@ def compute_step(
 
 def compute_schedule(inputs: RuleInput) -> Schedule:
     """A trainer without a record count has the median count. A private trainer's noise accumulates with the rate."""
+    if inputs.is_upgrading:  # Those trainers' updates drift towards their own data, and a high rate follows them.
+        return SHORTEST_SCHEDULE
     counts = np.array([*inputs.record_counts.values()] or [DEFAULT_RECORD_COUNT], np.float64)
     record_count = float(sum_in_order(counts)) + (len(inputs.roster_trainers) - len(counts)) * compute_median(counts)
     rounds = min(max(record_count / RECORDS_PER_ANNEALING_ROUND, MIN_ANNEALING_ROUNDS), MAX_ANNEALING_ROUNDS)

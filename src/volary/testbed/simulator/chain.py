@@ -52,7 +52,7 @@ class SimulatedChain:
             trainer_id: Member(Role.TRAINER, (), record_count=count if settings.are_record_counts_declared else None)
             for trainer_id, count in zip(settings.get_trainer_ids(), record_counts, strict=True)
         }
-        self.roster = Roster(0, None, settings.derive_parameters(), members)
+        self.roster = Roster(0, None, settings.derive_parameters(), members, requires_certificates=True)
         self._roster_hash = compute_hash(encode_object(self.roster))
         self._record, self._delta = VersionRecord(), b""
         self._manifest = Manifest(0, None, compute_hash(b""), compute_hash(encode_object(self._record)))
