@@ -30,7 +30,7 @@ A largest record weight of 4 instead of 2 gave 94.6%. In these runs the mean of 
 bank, which has a third of the test records and 8% of the weight.
 
 **A long schedule harms small data.** With 100 rounds for all, six banks with 20,000 records per trainer fell by 1.6 points instead of 0.6. The filter also rejected up to 18% of an honest
-AdamW trainer's updates, and two attack tests failed. So the length follows the records that the roster declares. A roster that declares none keeps the short schedule.
+AdamW trainer's updates, and two attack tests failed. So the length follows the records that the roster declares. A roster that declared none kept the short schedule, which was [changed later](server-rate.md).
 
 Without anchoring, the longer schedule makes `sharded_ascent` by one large bank worse: 3 and 6 AUPRC points on seeds 9100 and 9102, against 16 and 22.
 `false_positives` ended at 28 against 30, and `broad_backdoor` at 51 against 45.
