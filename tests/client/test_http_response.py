@@ -33,8 +33,9 @@ def test_result_does_not_depend_on_the_segmentation(data, status, body, allows_r
         assert (parser.status, parser.get_body(), parser.allows_reuse) == (status, body, allows_reuse)
 
 
-def test_bytes_after_the_response_forbid_reuse():
-    parser = parse_response(OK + b"Content-Length: 1\r\n\r\nxy")
+@pytest.mark.parametrize("excess", [b"y", OK + b"Content-Length: 1\r\n\r\ny"])
+def test_bytes_after_the_response_forbid_reuse(excess):
+    parser = parse_response(OK + b"Content-Length: 1\r\n\r\nx" + excess)
     assert (parser.get_body(), parser.allows_reuse) == (b"x", False)
 
 
@@ -53,12 +54,14 @@ def test_only_a_partial_response_continues_the_received_bytes(status, body, expe
         b"SSH-2.0\r\n\r\n",
         OK + b"\r\n",
         OK + b"Content-Length: -1\r\n\r\n",
-        OK + bytes(MAX_HEADER_SIZE),
+        OK + b"Name: " + b"x" * MAX_HEADER_SIZE,
+        b"HTTP/1.1 101 Switching\r\nConnection: upgrade\r\nUpgrade: other\r\n\r\n",
+        CHUNKED + b"0\r\nTrailer: " + b"x" * 2 * MAX_HEADER_SIZE,
         CHUNKED + b"-1\r\n",
         CHUNKED + b"1\r\nxy\r\n",
         CHUNKED + b"1" * MAX_HEADER_SIZE,
     ],
-    ids=range(7),
+    ids=range(9),
 )
 def test_malformed_response_is_refused(data):
     with pytest.raises(HttpProtocolError):

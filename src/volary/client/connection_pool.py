@@ -15,12 +15,13 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from typing import cast
 
+import aiohappyeyeballs
+import httptools
 from yarl import URL
 
-from volary.client.http_response import MAX_HEADER_SIZE, HttpProtocolError, ResponseParser, parse_status
+from volary.client.http_response import MAX_HEADER_SIZE, HttpProtocolError, ResponseParser
 from volary.client.proxies import create_proxy_headers
 from volary.client.resolver import Resolver
-from volary.concurrency import cancel_tasks
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -86,6 +87,7 @@ class Connection(asyncio.Protocol):
             self.abort(must_reset=True)
             raise
         finally:
+            parser.close()
             is_sent, self._response, self._unsent = not self._unsent, None, memoryview(b"")
         if is_sent and parser.allows_reuse and not self.transport.is_closing():
             self._idle.append(self)
@@ -155,38 +157,10 @@ class Connection(asyncio.Protocol):
 
 async def _connect_socket(url: URL, resolver: Resolver) -> socket.socket:
     """Return a connection to the first address of the host that accepts one."""
-    loop, sockets = asyncio.get_running_loop(), list[socket.socket]()
-
-    async def connect_address(family: int, address: tuple[object, ...]) -> socket.socket:
-        sockets.append(raw_socket := socket.socket(family))
-        raw_socket.setblocking(False)
-        raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        await loop.sock_connect(raw_socket, address)
-        return raw_socket
-
-    addresses = deque(await resolver.resolve_host(url.raw_host or "", url.port or 0))
-    tasks: set[asyncio.Task[socket.socket]] = set()
-    winner, error = None, BaseException()
-    try:
-        while winner is None:
-            if addresses:
-                family, *_, address = addresses.popleft()
-                tasks.add(asyncio.create_task(connect_address(family, address)))
-            elif not tasks:
-                raise error
-            timeout = _ADDRESS_STAGGER_SECONDS if addresses else None
-            done, tasks = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-            for task in done:
-                winner, error = (winner, failure) if (failure := task.exception()) else (task.result(), error)
-        await cancel_tasks(tasks)
-        sockets.remove(winner)
-        return winner
-    finally:
-        try:
-            await cancel_tasks(tasks)
-        finally:
-            for raw_socket in sockets:
-                raw_socket.close()
+    addresses = await resolver.resolve_host(url.raw_host or "", url.port or 0)
+    raw_socket = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_ADDRESS_STAGGER_SECONDS)
+    raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return raw_socket
 
 
 async def _open_tunnel(raw_socket: socket.socket, proxy: URL, url: URL) -> None:
@@ -197,7 +171,12 @@ async def _open_tunnel(raw_socket: socket.socket, proxy: URL, url: URL) -> None:
         if not (data := await loop.sock_recv(raw_socket, MAX_HEADER_SIZE)) or len(header) > MAX_HEADER_SIZE:
             raise UnavailableError("the proxy did not answer CONNECT")
         header += data
-    if (status := parse_status(header)) != 200:
+    parser = httptools.HttpResponseParser(None)
+    try:
+        parser.feed_data(header.partition(b"\r\n")[0] + b"\r\n")
+    except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+        raise HttpProtocolError(f"the proxy's response is malformed: {error}") from None
+    if (status := parser.get_status_code()) != 200:
         raise UnavailableError(f"the proxy answered CONNECT with status {status}")
 
 
