@@ -1,5 +1,7 @@
 # The control path at 5,000 trainers
 
+[The cost of a request](request-cost.md) continues this work, and has the later figures.
+
 ## Problem
 With [quorum certificates](quorum-certificates.md), 2,400 trainers at 200 updates/s had an acknowledgement p99 of 2.1 to 10.4 s, and 5,000 gave no result.
 

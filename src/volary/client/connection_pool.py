@@ -1,6 +1,6 @@
 """Kept-alive HTTPS connections that carry one request at a time.
 
-A request through aiohttp's client costs several times the CPU time and loop iterations (journal/control-path.md).
+A request through aiohttp's client costs over twice the CPU time (journal/request-cost.md).
 Invariant: a connection returns to the pool only after a whole request and exactly one whole response.
 """
 
