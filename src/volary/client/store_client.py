@@ -695,7 +695,8 @@ class StoreClient:
 
 def _check_nonce(nonce: str, expected: str) -> None:
     if nonce != expected:
-        raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}")
+        advice = "" if nonce else ". A replica of release 0.7.0 signs no nonce: upgrade the replicas first"
+        raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}{advice}")
 
 
 def _check_update_id(outcome: Outcome, expected: str | None) -> Outcome:
