@@ -80,6 +80,15 @@ A tenth of the reports is missing, and the ten liars are drawn three times. Thei
 The choice between the last three rows was made after a look at 27 of the later replays. No row had an alarm for an honest fall of 1 point, or for half a point with liars. We accept that liars can now turn 1 point into an alarm, since an admin sees it and can reset it.
 The search also showed that the best lie hides 5 points in 30 of 36 replays under either threshold, which fixed lies had not revealed.
 
+An independent test (by a model) replayed six honest simulations of 600 s with 12 or 30 banks (seeds 9700 to 9705, true falls of up to 1.8 points). Neither threshold raised an alarm.
+Synthetic reports on a plateau, 120 evaluations and 12 seeds each, do raise alarms under both, because the best version is the luckiest of many. Cells are runs with an alarm, at 2 and at 1.5 points.
+The noise has an autocorrelation of 0.8, and each holdout's deviation is 0.12 / sqrt(frauds).
+
+| Deviation of the true AUPRC | 12 banks | 30 banks | 100 banks |
+|---|---|---|---|
+| None | 3, 4 | 0, 1 | 0, 0 |
+| Half a point | 10, 12 | 7, 11 | 7, 10 |
+
 ## Still open
 
 `tests/evaluation/test_open_alarm_faults.py` has a test for each, which is expected to fail.
