@@ -117,7 +117,8 @@ def test_module_inside_a_compiled_function_needs_announced_batches(is_announced,
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook observes a direct call of forward")
 def test_direct_call_of_forward_trains_the_table():
-    assert list_released_rows(model := Network(), create_loss(model.forward)) == SUPPORTED_ROWS
+    model = Network()
+    assert list_released_rows(model, create_loss(model.forward)) == SUPPORTED_ROWS
 
 
 def test_scripted_module_is_guarded():
