@@ -41,4 +41,5 @@ Only the chosen one was built and measured.
 | Dashboard | Counts per bank at two successive heads differ by one version's trainers. They now cover only the caller's bank |
 | Update ID of a predictable payload | A 128-bit nonce in the header. A 0.5.0 replica ignores it and answers `id_mismatch`; the trainer then checks that the ID is unknown and sends the update without one |
 | Record hash: under a rule without state, only the trainers are unknown | A salt, derived from the update headers and the parent's salt. Records and IDs from 0.5.0 have neither |
+| The Merkle path of a batch signature, which held the hash of another trainer's acknowledgement. In an independent review, each of four concurrent trainers found another's name by hashing guesses with the public IDs | Each statement is paired with a random leaf, which adds 32 bytes to a signature |
 | Sealed buffers, status, metrics | Already restricted to aggregators, or free of trainer names |

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from tests.support.cluster import Cluster
 from volary.identity.signatures import SignatureError, Signer, Verifier
 from volary.protocol.encoding import encode_object
+from volary.protocol.merkle import NODE_SIZE
 from volary.protocol.roster import Role, Signed
 
 
@@ -45,3 +46,14 @@ async def test_only_a_replica_may_sign_a_batch(cluster):
     credentials = cluster.consortium.credentials[cluster.admin_id]
     with pytest.raises(SignatureError, match="invalid signature"):
         Verifier(credentials.authority_certificate).verify(sign_numbers(credentials, 2)[0], int, Role.ADMIN)
+
+
+async def test_path_cannot_be_computed_from_the_bodies(cluster):
+    """Otherwise its holder could test which trainer the other acknowledgements of the batch name."""
+
+    def collect_nodes():
+        paths = [item.signature[2 + item.signature[1] :] for item in sign_numbers(cluster.configs[0].credentials, 5)]
+        assert all(paths)
+        return {path[start : start + NODE_SIZE] for path in paths for start in range(0, len(path), NODE_SIZE)}
+
+    assert collect_nodes().isdisjoint(collect_nodes())

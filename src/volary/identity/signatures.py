@@ -3,10 +3,13 @@
 Invariant: a signature holds for one chain only, although a model and its successors share their certificates.
 
 A replica signs a batch of bodies once, over their Merkle root. The path of each body then follows the DER signature.
+Each body is paired with a random leaf, or a path would confirm guesses of the others, such as who sent an update.
 """
 
 import contextlib
 import functools
+import itertools
+import secrets
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -95,9 +98,10 @@ class Signer:
         """Like `sign_body` for each, at the cost of one signature here and of one check at each `Verifier`."""
         if len(bodies) <= 1:
             return list(map(self.sign_body, bodies))
-        tree = MerkleTree(_bind_to_chain(body, self.chain_id) for body in bodies)
+        pairs = [(_bind_to_chain(body, self.chain_id), secrets.token_bytes(NODE_SIZE)) for body in bodies]
+        tree = MerkleTree(itertools.chain.from_iterable(pairs))
         signature = self._private_key.sign(_BATCH_PREFIX + tree.root, _ALGORITHM)
-        return [b"".join([signature, *tree.list_siblings(index)]) for index in range(len(bodies))]
+        return [b"".join([signature, *tree.list_siblings(2 * index)]) for index in range(len(bodies))]
 
 
 class Verifier:
