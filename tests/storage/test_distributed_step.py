@@ -9,6 +9,7 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import select_covered
 from volary.protocol.storage import HOLD_SECONDS, StepCall, StepProgress
+from volary.store.commit import scheduler, sharded_step
 from volary.store.retention.slices import SliceMaintenance
 from volary.store.shards import rounds
 
@@ -120,6 +121,27 @@ async def test_a_lying_node_changes_nothing_even_if_it_answers_first(tmp_path, m
         cluster.nodes[0].sessions.get_outputs = lambda _: [b"false"]
         await commit_on_nodes(cluster)
         assert lie_count
+
+
+async def test_a_replica_abandons_the_step_of_a_version_that_the_others_have_committed(tmp_path, monkeypatch):
+    monkeypatch.setattr(sharded_step, "STEP_TIMEOUT", 3600.0)
+    monkeypatch.setattr(scheduler, "SPARE_SIGNER_DELAY_SECONDS", 0.0)
+    async with ShardedCluster(tmp_path, 3, replica_count=3) as cluster:
+        late_replica, has_started = cluster.replicas[0], asyncio.Event()
+        for node in cluster.nodes.values():
+
+            async def advance_step(replica_id, call, advance_honestly=node.sessions.advance_step):
+                if replica_id != late_replica.member_id and has_started.is_set():
+                    return await advance_honestly(replica_id, call)
+                if replica_id == late_replica.member_id:
+                    has_started.set()
+                await asyncio.sleep(HOLD_SECONDS)
+                return StepProgress(len(call.input_hashes), [], [])
+
+            node.sessions.advance_step = advance_step
+        await commit_on_nodes(cluster)
+        seal = late_replica.ledger.view.seal
+        await asyncio.wait_for(late_replica.committer.compute_sealed_buffer(seal), 60)  # It queues behind that step.
 
 
 async def test_a_replica_with_false_inputs_does_not_change_the_step_of_another(tmp_path):

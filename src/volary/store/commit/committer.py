@@ -160,7 +160,7 @@ class Committer:
         return StepCertificate(signed, roster_hash)
 
     async def _compute_version(self, buffer: SealedBuffer) -> None:
-        """Set `_computed`, unless the seal had to be amended."""
+        """Set `_computed`, unless the seal had to be amended or has been replaced."""
         if self._computed is not None and self._computed[0] == buffer:
             return
         view = self._ledger.view
@@ -176,7 +176,8 @@ class Committer:
                 return
             start_time = time.monotonic()
             if is_sharded:
-                response = await self._run_sharded_step(buffer, update_ids)
+                if (response := await self._run_sharded_step(buffer, update_ids)) is None:
+                    return
             else:
                 response = await self._step_process.run_step(buffer)
             fields = {"version": buffer.seal.version, "seconds": time.monotonic() - start_time}
@@ -202,12 +203,17 @@ class Committer:
         finally:
             self.is_fetching_payloads = False
 
-    async def _run_sharded_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse:
+    async def _run_sharded_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse | None:
+        """Return None if `buffer` no longer awaits its step."""
+
+        def is_sealed() -> bool:
+            return self._ledger.view.is_sealed and self._ledger.view.seal == buffer.seal
+
         try:
-            return StepResponse(await self._sharded_step.run_step(buffer, update_ids))
+            return StepResponse(await self._sharded_step.run_step(buffer, update_ids, is_sealed))
         except UnavailableError as error:
-            if self._ledger.view.get_sealed_buffer() != buffer:
-                raise
+            if not is_sealed():
+                return None
             logger.warning("the step failed on the storage nodes", extra={"error": str(error)})
             return StepResponse()
 

@@ -63,9 +63,15 @@ class ShardedStep:
         remote_ids = await self._blobs.select_missing(BlobKind.UPDATE, update_ids)
         return 2 * len(self._storage.select_readable(remote_ids)) > len(update_ids)
 
-    async def run_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResult:
-        """`update_ids` are those whose payloads the step reads. Raise UnavailableError if too few nodes take part."""
-        rounds = Rounds(self._storage, update_ids, functools.partial(self._provide_slices, update_ids))
+    async def run_step(
+        self, buffer: SealedBuffer, update_ids: Sequence[str], is_sealed: Callable[[], bool]
+    ) -> StepResult:
+        """`update_ids` are those whose payloads the step reads.
+
+        Raise UnavailableError if too few nodes take part, or once `is_sealed()` is false: a replica that finished
+        versions which others have committed would be late for every further one.
+        """
+        rounds = Rounds(self._storage, update_ids, functools.partial(self._provide_slices, update_ids), is_sealed)
         try:
             async with contextlib.aclosing(rounds), asyncio.timeout(STEP_TIMEOUT):
                 return await self._run_rounds(rounds, buffer, update_ids)

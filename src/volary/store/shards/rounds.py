@@ -34,9 +34,14 @@ logger = logging.getLogger(__name__)
 
 class Rounds:
     def __init__(
-        self, storage: StorageNodes, update_ids: Sequence[str], provide_slices: Callable[[str, int], Awaitable[None]]
+        self,
+        storage: StorageNodes,
+        update_ids: Sequence[str],
+        provide_slices: Callable[[str, int], Awaitable[None]],
+        is_sealed: Callable[[], bool],
     ) -> None:
         """`provide_slices(node_id, mask)` returns once that node holds those slices of every update."""
+        self._is_sealed = is_sealed
         self._update_ids = update_ids
         self._missing_counts: dict[tuple[str, int], int] = {}
         self._storage = storage
@@ -76,7 +81,7 @@ class Rounds:
         self._votes, self._outputs, self._lag_start_times = defaultdict(dict), {}, {}
         self._request_times, self._fetches = defaultdict(dict), []
         self._changed.notify_all()
-        while True:
+        while self._is_sealed():
             self._start_workers()
             hashes = {index: name for index in self._slices if (name := self._find_agreed_hash(index))}
             missing = {name: index for index, name in hashes.items() if name not in self._outputs}
@@ -88,6 +93,7 @@ class Rounds:
                 self._round_seconds.append(round(time.monotonic() - start_time, 2))
                 return [self._outputs[hashes[index]] for index in self._slices]
             await self._changed.wait(HOLD_SECONDS)
+        raise UnavailableError("the version was committed, or its seal has changed")
 
     def _find_agreed_hash(self, index: int) -> str | None:
         for name, count in Counter(self._votes[index].values()).most_common(1):
