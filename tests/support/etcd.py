@@ -27,7 +27,7 @@ from volary.store.supervisor import EtcdSupervisor, initialize_member
 from volary.store.supervisor.cluster_api import list_members
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.gate import Admit
-from volary.store.supervisor.messages import Request
+from volary.store.supervisor.messages import Reply, Request
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.testbed.network import Network
 
@@ -80,7 +80,7 @@ class SupervisedReplica:
         """Assign a copy to give this replica an outdated roster."""
         self.supervisor = None
         self.intercept_reply = None
-        """An optional coroutine function, awaited with each request's body after the peer has handled it."""
+        """An optional coroutine function, awaited with each request's body after the peer has applied it."""
         self.dropped_operations = ()
         """The types of the requests that reach no peer."""
         self.unreachable_ids = ()
@@ -163,7 +163,7 @@ class SupervisedReplica:
         if is_dropped or member_id in self.unreachable_ids or peer.is_silent or not peer.is_up:
             raise UnavailableError(f"{member_id} is down")
         reply = await peer.supervisor.handle_peer_request(body)
-        if self.intercept_reply is not None:
+        if self.intercept_reply is not None and not decode_object(reply, Reply).error:
             await self.intercept_reply(body)
         return reply
 
