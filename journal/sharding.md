@@ -1,6 +1,7 @@
 # Sharding the payloads and the step
 
-**State: three copies by range are built, and the parity placement is not. Rooflines are computed; all other figures are from real processes.**
+**State: three copies by range are built, and the parity placement is not. Rooflines are computed; all other figures are from real processes.
+[Later work](storage-throughput.md) removed the limits that the measurements here found, and measured the bounds of parity.**
 
 ## Problem
 The goal is 250 updates/s from 5,000 trainers at 50M parameters, with two nodes down. An update has 1.11 MB, so 278 MB/s
@@ -123,10 +124,3 @@ which is above the roofline's 1.87 because each node's share of the downloads ha
 
 I had expected the links to be the limit, and the third holder to hide a failure. It hides one. With two, the slices that both held have one copy,
 and the step waits while the repair competes with uploads for the same saturated loops.
-
-## Next
-1. Use several processes in a node, or at least one for downloads. Each commit's deltas took a loop from 40% to 95%.
-2. Copy the slices with one remaining holder first, and slow the uploads until they are copied.
-3. Weigh the slices by their bytes in the placement.
-4. Let aggregators read pieces from the nodes. Through a replica's link they cannot keep up above 110 updates a second.
-5. Parity, once the links are the limit.
