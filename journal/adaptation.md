@@ -102,6 +102,8 @@ An independent test (by a model) found three gaps. After a backdoor alarm ended,
 Any gain of the fitted part, however small, bypassed the limit on the shared version; it must now exceed the margin. And that limit is per promotion, so the shared version can decline without bound.
 That stays open: honest versions differ by 4 points at one bank, so a limit on the distance from the peak could stop all ties, and it has not been measured.
 
+On real processes (seed 9706), the candidate also fell back from version 888 to the best one, 584, which won by 0.9 points on the holdout and lowered the foreign recall from 30% to 3%. An older version now needs a gain above the margin too.
+
 ### What still limits a new pattern
 In a run on seed 9520, now with `--sample`, the two followers promoted all 19 candidates, and had the pattern's versions within four minutes. With `--gains-only`, one took 11 minutes and the other never did.
 But the head's recall at the largest bank was 25% after one minute and 21% after 15, so my guess above, the annealed rate, was wrong. After five minutes it was 70 to 84% at the three banks that labelled the pattern, and 12 to 54% at five others.

@@ -89,6 +89,9 @@ The noise has an autocorrelation of 0.8, and each holdout's deviation is 0.12 / 
 | None | 3, 4 | 0, 1 | 0, 0 |
 | Half a point | 10, 12 | 7, 11 | 7, 10 |
 
+One honest run on real processes (`benchmarks.foreign_pattern --seed 9706 --initial-seconds 300`) had an alarm after 11 minutes, with changes of -1.9, -2.3, -1.7 and -1.7 points. The head had lost 2.1 points on the largest bank's new records, for a cause that was not isolated.
+A missed fall of 3 points deploys nothing, since `follow` takes no version that measures a point below the best, while an alarm stops every promotion. That favours 2 points, but the run was not repeated with it.
+
 ## Still open
 
 `tests/evaluation/test_open_alarm_faults.py` has a test for each, which is expected to fail.

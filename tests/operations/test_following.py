@@ -160,6 +160,14 @@ def test_losses_of_the_shared_version_do_not_accumulate(cluster, follow_once, mo
     assert outcomes == ["promoted", "promoted", "not_better"]
 
 
+def test_older_version_must_gain_more_than_chance(follow_once, monkeypatch):
+    assert follow_once() == "promoted"
+    monkeypatch.setattr(following.ModelFollower, "_fetch_state", lambda _: following.StoreState(1, 0, (), 0))
+    for gain, expected in [(0.005, "not_better"), (0.02, "promoted")]:
+        lower_auprcs(monkeypatch, fitted=-gain, adapted=-gain)
+        assert follow_once() == expected
+
+
 def test_later_candidate_downloads_only_deltas(cluster, follow_once, monkeypatch):
     assert follow_once() == "promoted"
     lower_auprcs(monkeypatch)

@@ -142,9 +142,9 @@ class _DeployedModel(NamedTuple):
         """Compare the fitted parts, since the shared odds cost AUPRC only if a version knows foreign patterns."""
         return 0.0 if self.auprcs is None else max(0.0, self.loss + self.auprcs["fitted"] - auprcs["fitted"])
 
-    def is_beaten(self, auprcs: Mapping[str, float], margin: float) -> bool:
-        """A candidate that fails the limits of a tie, as a ruined shared version does, must gain more than chance."""
-        min_gain = 0.0 if self.is_tied(auprcs, margin) else margin
+    def is_beaten(self, version: int, auprcs: Mapping[str, float], margin: float) -> bool:
+        """An older or a ruined version may lack foreign patterns, so it must gain more than chance."""
+        min_gain = 0.0 if version >= self.version and self.is_tied(auprcs, margin) else margin
         return self.auprcs is None or all(auprcs[name] > self.auprcs[name] + min_gain for name in ("adapted", "fitted"))
 
     def is_tied(self, auprcs: Mapping[str, float], margin: float) -> bool:
@@ -197,7 +197,7 @@ class ModelFollower:
         fields = {"version": version, "auprcs": auprcs, "deployed_auprcs": deployed.auprcs}
         wins_tie = version > deployed.version and not self._needs_gain
         margin = max(_MIN_TIE_MARGIN, estimate_auprc_error(records.validation.labels))
-        if not (deployed.is_beaten(auprcs, margin) or (wins_tie and deployed.is_tied(auprcs, margin))):
+        if not (deployed.is_beaten(version, auprcs, margin) or (wins_tie and deployed.is_tied(auprcs, margin))):
             self._last_inputs = inputs
             return self._log_outcome("not_better", **fields)
         adaptation.metadata[LOSS_KEY] = str(deployed.compute_loss(auprcs))
