@@ -107,7 +107,7 @@ async def test_wrong_step_result_gets_no_certificate(cluster, liar, monkeypatch)
     liar.replace_method("ledger.commit_version", refuse_commit)
     liar.replace_method("scheduler._get_rank", lambda: 0)
     head = await cluster.commit_versions()
-    await wait_until(lambda: liar.replica.committer._computed[0].seal.version == 2)
+    await wait_until(lambda: (computed := liar.replica.committer._computed) and computed[0].seal.version == 2)
     wrong_hash = compute_hash(liar.replica.committer._computed[1].manifest)
     assert head.head.hash != wrong_hash
     await liar.replica.certifier.certify(statement := StepStatement(0, 2, wrong_hash))
