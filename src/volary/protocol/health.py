@@ -37,6 +37,7 @@ _REPLICA_STATES = {
     "no_quorum": "has no quorum",
     "disk_full": "has a full disk",
     "lagging": "cannot index the newest version",
+    "gateway_stalled": "serves no member, since its gateway process does not answer",
 }
 _QUALITY_ALARM_CAUSES = {
     AlarmKind.REGRESSION: "AUPRC on the banks' holdouts has fallen",

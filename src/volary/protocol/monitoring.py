@@ -167,7 +167,8 @@ class StorageNodeHealth(msgspec.Struct, frozen=True):
     member_id: str
     url: str
     state: str
-    """`ready`, `disk_full`, `starting` or `unreachable`; in its own status, `no_quorum` without the replicas."""
+    """`ready`, `disk_full`, `gateway_stalled`, `starting` or `unreachable`. In its own status, `no_quorum` without
+    the replicas, and `unreachable` if its main process does not report."""
     update_count: int
     """Updates of which it holds a slice."""
     free_disk_bytes: int | None = None

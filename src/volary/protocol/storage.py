@@ -72,6 +72,8 @@ class InventoryChanges(msgspec.Struct, frozen=True):
     """By update ID: the slices that the node has fsynced."""
     free_disk_bytes: Count
     is_disk_full: bool
+    is_gateway_stalled: bool
+    """The node serves no member. It still holds and computes its slices."""
 
 
 class StepContext(msgspec.Struct, frozen=True):

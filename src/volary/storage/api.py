@@ -128,6 +128,7 @@ class SliceApi:
     calls: StorageCalls
     copies: SliceCopies
     sessions: StepSessions
+    is_gateway_stalled: Callable[[], bool]
 
     def list_routes(self) -> list[Route]:
         routes = [
@@ -166,8 +167,10 @@ class SliceApi:
             await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
             if (cursor := query.cursor) == log.cursor:
                 await log.changed.wait(messages.HOLD_SECONDS)
-        masks = log.list_changes(cursor)
-        return _create_response(InventoryChanges(log.log_id, log.cursor, masks, log.free_bytes, log.is_full))
+        masks, is_stalled = log.list_changes(cursor), self.is_gateway_stalled()
+        return _create_response(
+            InventoryChanges(log.log_id, log.cursor, masks, log.free_bytes, log.is_full, is_stalled)
+        )
 
     async def _advance_step(self, request: web.Request, caller: Identity) -> web.Response:
         call = await read_object(request, StepCall, _MAX_BODY_BYTES)

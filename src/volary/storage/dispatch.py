@@ -17,6 +17,8 @@ from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.storage import SLICE_PROTOCOL
 
 MAX_MESSAGE_BYTES = 64 * 1024
+MAX_UNANSWERED_COUNT = 20
+"""Of health messages. A count, unlike a timeout, does not advance while both processes are paused."""
 
 _BACKLOG = 4096
 _MAX_ACCEPTS_PER_ITERATION = 64
@@ -48,16 +50,33 @@ def get_local_url(listener: socket.socket) -> str:
 
 
 def create_channel() -> tuple[socket.socket, socket.socket]:
-    """Return the ends of the main process and of the gateway. A message is either a socket or the node's health."""
+    """Return the ends of the main process and of the gateway.
+
+    A message of the main process is either a socket or the node's health. The gateway answers each health message.
+    """
     sender, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
     sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _CHANNEL_BUFFER_BYTES)
     sender.setblocking(False)
     return sender, receiver
 
 
-def send_health(channel: socket.socket, health: StorageNodeHealth) -> None:
-    with contextlib.suppress(OSError):  # The gateway is behind, and the next message replaces this one.
-        channel.send(encode_object(health))
+class GatewayMonitor:
+    """For the main process, which would otherwise report a node as ready whose gateway hangs."""
+
+    def __init__(self, channel: socket.socket) -> None:
+        self._channel = channel
+        self._unanswered_count = 0
+
+    def is_stalled(self) -> bool:
+        return self._unanswered_count > MAX_UNANSWERED_COUNT
+
+    def send_health(self, health: StorageNodeHealth) -> None:
+        with contextlib.suppress(OSError):
+            while self._channel.recv(1):
+                self._unanswered_count = 0
+        self._unanswered_count += 1
+        with contextlib.suppress(OSError):  # The gateway is behind, and the next message replaces this one.
+            self._channel.send(encode_object(health))
 
 
 @contextlib.asynccontextmanager
@@ -91,6 +110,7 @@ async def receive_connections(
         data, descriptors, *_ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 1)
         if len(data) > 1:
             on_health(decode_object(data, StorageNodeHealth))
+            channel.send(b"\0")
         return socket.socket(fileno=descriptors[0]) if descriptors else None
 
     channel.setblocking(False)

@@ -12,6 +12,7 @@ import pickle
 import signal
 import socket
 import sys
+import time
 from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
@@ -37,6 +38,9 @@ from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.shards.calls import StorageCalls
 from volary.store.submit.uploads import Uploads
 
+MAX_HEALTH_AGE_SECONDS = 10.0
+"""The main process then counts as stalled. Monitoring still reaches this one on an open connection."""
+
 _ROSTER_NAME = "gateway-roster"
 _DOWNLOAD_SHARE = 1 / 4
 _INITIAL_UPLOAD_SHARE = 1 / 4
@@ -56,7 +60,7 @@ class Gateway:
     def __init__(self, follower: StoreFollower, settings: GatewaySettings) -> None:
         config, client, layout = follower.config, follower.client, follower.layout
         self.follower = follower
-        self._main_health = settings.health
+        self.record_health(settings.health)
         context, urls = create_client_context(config.credentials), {follower.member_id: settings.local_url}
         self.calls = StorageCalls(layout, follower.membership, context, client.verifier, urls)
         self.scatter = Scatter(layout, follower.membership, self.calls)
@@ -80,9 +84,11 @@ class Gateway:
             await part.close()
 
     def record_health(self, health: StorageNodeHealth) -> None:
-        self._main_health = health
+        self._main_health, self._main_health_time = health, time.monotonic()
 
     def get_health(self) -> StorageNodeHealth:
+        if time.monotonic() - self._main_health_time > MAX_HEALTH_AGE_SECONDS:
+            return replace(self._main_health, state="unreachable")
         return self._main_health if self.follower.is_ready else replace(self._main_health, state="no_quorum")
 
     async def discard_expired_uploads(self) -> None:

@@ -18,7 +18,7 @@ from volary.protocol.monitoring import StorageNodeHealth
 from volary.storage.api import SliceApi
 from volary.storage.config import StorageConfig
 from volary.storage.copies import SliceCopies
-from volary.storage.dispatch import create_channel, create_listener, dispatch_connections, get_local_url, send_health
+from volary.storage.dispatch import GatewayMonitor, create_channel, create_listener, dispatch_connections, get_local_url
 from volary.storage.follower import FOLLOW_INTERVAL, StoreFollower, open_follower
 from volary.storage.gateway import GatewaySettings, run_gateway_process
 from volary.storage.slice_log import SCRUB_INTERVAL, SliceLog
@@ -37,7 +37,7 @@ class StorageNode:
     def __init__(self, follower: StoreFollower, channel: socket.socket) -> None:
         config, layout, membership = follower.config, follower.layout, follower.membership
         self.follower = follower
-        self._channel = channel
+        self.gateway_monitor = GatewayMonitor(channel)
         create_directory(log_directory := config.slice_directory / "slices")
         self.log = SliceLog(log_directory, layout, config.min_free_disk_bytes)
         context = create_client_context(config.credentials)
@@ -45,7 +45,12 @@ class StorageNode:
         self.copies = SliceCopies(self.log, self.calls)
         self.sessions = StepSessions(layout, self.log, config.step_thread_count)
         self.api = SliceApi(
-            membership=membership, log=self.log, calls=self.calls, copies=self.copies, sessions=self.sessions
+            membership=membership,
+            log=self.log,
+            calls=self.calls,
+            copies=self.copies,
+            sessions=self.sessions,
+            is_gateway_stalled=self.gateway_monitor.is_stalled,
         )
 
     async def close(self) -> None:
@@ -60,7 +65,7 @@ class StorageNode:
 
     async def maintain_resources(self) -> None:
         self.log.measure_free_space()
-        send_health(self._channel, self.get_health())
+        self.gateway_monitor.send_health(self.get_health())
         await self.sessions.end_idle_sessions()
         await self.sessions.start_spare_child()
 

@@ -35,6 +35,7 @@ class _Follower:
     releases: list[tuple[str, int]] = field(default_factory=list)
     state: str = "starting"
     free_disk_bytes: int | None = None
+    is_gateway_stalled: bool = False
     poll_time: float = -math.inf
     """When the last poll that has ended began."""
 
@@ -74,12 +75,17 @@ class Inventories:
     def _get_state(self, node_id: str) -> str:
         return self._followers[node_id].state if node_id in self._followers else "starting"
 
+    def _get_reported_state(self, node_id: str) -> str:
+        """A stalled gateway changes no placement, since the node's main process holds the slices."""
+        state = self._get_state(node_id)
+        return "gateway_stalled" if state == "ready" and self._followers[node_id].is_gateway_stalled else state
+
     def list_health(self) -> list[StorageNodeHealth]:
         return [
             StorageNodeHealth(
                 node_id,
                 str(member.url),
-                self._get_state(node_id),
+                self._get_reported_state(node_id),
                 len(self._holdings.masks.get(node_id, ())),
                 self._followers.get(node_id, _Follower()).free_disk_bytes,
             )
@@ -138,4 +144,4 @@ class Inventories:
         self._holdings.apply_changes(node_id, changes.masks, time.monotonic())
         follower.log_id, follower.cursor = changes.log_id, changes.cursor
         follower.state = "disk_full" if changes.is_disk_full else "ready"
-        follower.free_disk_bytes = changes.free_disk_bytes
+        follower.free_disk_bytes, follower.is_gateway_stalled = changes.free_disk_bytes, changes.is_gateway_stalled
