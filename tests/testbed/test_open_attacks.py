@@ -112,3 +112,9 @@ def test_attack_of_the_largest_bank_on_its_own_records_is_bounded(attack, max_lo
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
 def test_false_positives_of_the_largest_bank_cost_at_most_two_points():
     assert measure_loss(LARGEST_BANK, "false_positives", 0.1) < MAX_LOSS
+
+
+@pytest.mark.xdist_group("largest_bank")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/independent-search-reversal.md")
+def test_orthogonal_flip_of_the_largest_bank_costs_at_most_two_points():
+    assert measure_loss(LARGEST_BANK, "orthogonal_flip", 0.1) < MAX_LOSS
