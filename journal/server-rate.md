@@ -111,3 +111,24 @@ The objective is not the limit: one optimizer on the federation's weights and ba
 | Its gradient over its own second moments, as Adam does | 79.1% | 86.5% |
 
 So each bank's own Adam costs 5%, which the step cannot undo, and the rest is conditioning, which flattening repairs only when the mean has no delay. The SDK would have to send gradients instead of the optimizer's steps. That is not built.
+
+## Untuned seeds
+
+100 trainers without record counts for 1,800 s, one run each: seconds to hold 80%, and the final share of central. All columns have the same filter.
+
+| Data, seed | Neither change | The schedule | The schedule and the discount |
+|---|---|---|---|
+| `issuers`, 9450 | 543, 85.2% | 312, 91.0% | 301, 91.5% |
+| `issuers`, 9451 | 972, 83.0% | | 402, 89.5% |
+| `payments`, 9450 | 102, 94.3% | | 94, 96.0% |
+| `payments`, 9451 | 142, 93.2% | | 110, 94.7% |
+
+| 1,200 trainers with record counts and 10% sign flippers: seconds to hold 80% | Release 0.7.0 | Without the discount | With it |
+|---|---|---|---|
+| Seed 9450 | 245 | 126 | 110 |
+| Seed 9451 | 384 | 158 | 142 |
+
+The schedule raised `mlp` on seed 9452 from 64.4% to 67.4%. Its 88% on seed 940 was a favourable case.
+
+On real processes, four PyTorch trainers reach a recall of 0.821 instead of 0.794 after 20 versions, and two rolling upgrades lost at most 1.4 points.
+The discount's gain in time, and the narrower model's learning at 50M parameters, were not measured on real processes.
