@@ -13,6 +13,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [How often trainers submit](submit-interval.md)
 - [The server optimizer of rule version 6](server-optimizer.md)
 - [Step-size control](step-size.md)
+- [The server rate, and the delay of an update](server-rate.md)
 - [The merge: dividing by contributors](merge.md)
 - [A bit-exact spectrum](exact-spectrum.md)
 - [State tensors](state-tensors.md)
@@ -33,6 +34,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [The conflict penalty](conflict-penalty.md)
 - [An independent search against anchoring and the persistence limit](independent-search-anchoring.md)
 - [The persistence limit](persistence.md)
+- [Reversal and dominance](reversal.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
 - [The response test, and bounded scores](response-test.md)
@@ -67,9 +69,11 @@ One file per design decision: the problem, each option with its numbers, and wha
 ## Speed and scale
 
 - [Sharding the payloads and the step](sharding.md)
+- [The throughput of a storage node, and the step after two failures](storage-throughput.md)
 - [The step on slices](sliced-step.md)
 - [Checkpoints and archived segments](archive.md)
 - [The control path at 5,000 trainers](control-path.md)
+- [The cost of a request on a replica's event loop](request-cost.md)
 - [One failover policy, and no timeouts at a live replica](failover-policy.md)
 - [The sparse format](codec.md)
 - [The step's kernels](step-kernels.md)
@@ -78,7 +82,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Misuse, slow replicas and overload](overload.md)
 - [Comparing with Flower and APPFL](peers.md)
 - [The whole consortium at 50M parameters](full-scale-run.md)
-- [Full-size runs of release 0.6.0](full-size-runs.md)
+- [Full-size runs](full-size-runs.md)
 - [What the fixes of release 0.7.0 cost](cost-of-the-fixes.md)
 
 ## The SDK
