@@ -26,12 +26,12 @@ def test_unrelated_updates_keep_their_weight():
     assert weights.mean() > 0.95 and weights.mean(axis=0).min() > 0.8
 
 
-def test_unopposed_trainer_that_reverses_the_progress_is_limited_at_once_and_stays_rejected():
+def test_unopposed_trainer_that_reverses_the_progress_is_limited_at_once_and_for_many_rounds():
     buffers = create_trained_buffers()
     shifts = buffers.create_shifts(1, -0.3, 0.0)
     assert buffers.commit_buffers(1, shifts)[0] < 0.1
     buffers.commit_buffers(10, shifts)
-    weights = np.array([buffers.commit_buffers(1, shifts) for _ in range(150)])
+    weights = np.array([buffers.commit_buffers(1, shifts) for _ in range(60)])
     assert weights[:, 0].max() == 0 and weights[:, 1:].mean() > 0.95
     assert buffers.chain.get_reasons()[0] == "opposed"
 
@@ -107,6 +107,19 @@ def test_steady_push_of_one_trainer_loses_its_weight_and_recovers_slowly():
     assert np.mean(weights[10:]) < 0.1
     assert buffers.commit_buffers(20)[0] < 0.5
     assert buffers.commit_buffers(round(2 * RECOVERY_ROUNDS))[0] > 0.9
+
+
+@pytest.mark.parametrize(
+    ("member_factor", "other_factor", "min_weight"),
+    [(-0.3, 0.0, 0.8), (0.5, 0.0, 0.1), (-0.3, 0.035, 0.1)],
+    ids=["changed_labels", "new_pattern", "opposed"],
+)
+def test_no_steady_request_keeps_a_trainer_excluded(member_factor, other_factor, min_weight):
+    buffers = create_trained_buffers()
+    shifts = buffers.create_shifts(1, member_factor, other_factor)
+    weights = [buffers.commit_buffers(1, shifts)[0] for _ in range(450)]
+    assert min(weights[:40]) < 0.1
+    assert np.mean(weights[-50:]) > min_weight
 
 
 def test_rejected_trainers_cannot_frame_a_trainer_by_copying_it():

@@ -42,7 +42,14 @@ from volary.aggregation.rule8.filter.state import (
 )
 from volary.aggregation.similarity import compare_updates, sketch_updates
 from volary.aggregation.state import encode_histories, read_histories
-from volary.aggregation.trust import MAX_PENALTY, Weighting, compute_trusts, compute_votes, compute_weights
+from volary.aggregation.trust import (
+    MAX_PENALTY,
+    REJECTED_PENALTY,
+    Weighting,
+    compute_trusts,
+    compute_votes,
+    compute_weights,
+)
 from volary.protocol.encoding import encode_object
 
 FULL_EVIDENCE_BUFFER_SIZE = 8
@@ -117,10 +124,13 @@ def _weight_updates(
 
     votes, round_share = compute_votes(trusts, norms, byzantine_count), arrivals.round_share
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
+    own_trusts = np.clip(REJECTED_PENALTY - histories["direction_penalty"].astype(np.float64), 0.0, 1.0)
+    statistics = statistics._replace(oppositions=statistics.oppositions * own_trusts)
     alignments, alignment_spread = score_alignment(
         comparison, votes, np.ones_like(votes), state.alignment_spread, round_share
     )
     dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, boosts)
+    dominance_ratios *= np.sqrt(own_trusts)
     reversals, spread = measure_reversals(get_progress_cosines(), votes, state.progress.spread, round_share)
     reversals += REVERSAL_PER_OPPOSITION * statistics.oppositions / (boosts * boosts)
     reversals *= np.sqrt(record_weights / boosts)

@@ -3,6 +3,9 @@
 Both are ratios to a tolerance. Invariant: over any interval, a trainer's scores sum to at most 1, or the rest lowers
 its trust, which takes RECOVERY_ROUNDS to return. A round below the tolerances cancels at most one round above them,
 and never shortens the recovery.
+
+No penalty sustains itself, whatever the trainer keeps asking for: an honest bank with a large new pattern looks like an
+attacker. Opposition and dominance are scaled down with the trust, and every baseline follows a steady reversal.
 """
 
 import numpy as np

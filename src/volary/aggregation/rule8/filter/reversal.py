@@ -22,9 +22,11 @@ PROGRESS_SEED, PROGRESS_WIDTH = b"progress", 4096
 """Every slice has the whole width, since one slice may hold most of a cosine."""
 TOLERATED_REVERSAL = 5.0
 """Above the baseline. Reversals and baselines are in spreads."""
-BASELINE_RANGE = (-2.0, 5.0)
-"""A trainer cannot raise its baseline without limit, and is not punished for having led the first descent."""
+MIN_BASELINE = -2.0
+"""A trainer is not punished for having led the first descent."""
 BASELINE_ROUNDS = 10.0
+MIN_FOLLOWED_SHARE = 0.2
+"""Of that rate, for a distrusted trainer. Its labels may really have changed, so its exclusion must end."""
 EXCLUDED_BASELINE = 1.0
 """A model without an honest bank's updates fits its records worse. That must not keep the bank excluded."""
 MAX_EXPECTED_SPREADS = 2.0
@@ -102,7 +104,7 @@ def record_reversals(
     A ratio is at most the mean of its bank, since a bank's other trainers have similar records and repair what one of
     them does to those. `peer_rows` are those of active trainers outside the buffer. `banks` covers both sets of rows.
     """
-    ratios = (reversals - np.clip(rows["baseline"], *BASELINE_RANGE)) / TOLERATED_REVERSAL
+    ratios = (reversals - np.maximum(rows["baseline"], MIN_BASELINE)) / TOLERATED_REVERSAL
     rows["reversal_ratio"], rows["record_weight"] = np.maximum(ratios, 0.0), record_weights
     values, weights = (
         np.append(rows[name], peer_rows[name]).astype(np.float64) for name in ("reversal_ratio", "record_weight")
@@ -112,7 +114,8 @@ def record_reversals(
 
 
 def update_baselines(baselines: Table, reversals: Table, norms: Table, trusted_shares: Table) -> Table:
-    """A baseline follows only the reversals of a trusted trainer, or an attack would excuse itself."""
+    """The baseline of a distrusted trainer follows its reversals more slowly."""
+    trusted_shares = np.maximum(trusted_shares, MIN_FOLLOWED_SHARE)
     targets = trusted_shares * reversals + (1 - trusted_shares) * np.maximum(baselines, EXCLUDED_BASELINE)
     return np.asarray(baselines + (targets - baselines) * np.minimum(norms / BASELINE_ROUNDS, 1.0))
 
