@@ -26,7 +26,7 @@ the attackers' mean and the highest honest trainer, in the 12 rounds after the o
 | `false_positives` | 0.7; 1.1 | -11; 9 | 2; 2 |
 
 The last column is the **reversal**. In a ReLU network, a gradient's product with the weights is the sum of its errors times its scores, so it measures whether a trainer's labels
-contradict the model. Unlike opposition and alignment, it does not fall when the trainer's weight does. So an attacker stays detected while it is rejected, and needs no timed suspension.
+contradict the model. Unlike opposition and alignment, it does not fall when the trainer's weight does. So an attacker stays detected while it is rejected.
 
 An ascent from a converged model asks for growth instead, and shows only in the alignment. The **dominance** is the alignment plus the opposition. Their sum is high for an ascent,
 while honest trainers with a high opposition have a low alignment.
@@ -48,9 +48,9 @@ A victim's reversal rose to between 5 and 8 spreads over 12 to 20 rounds. An att
 mostly honest, and repairs what the first does. A bank's mean leaves such a pair alone.
 
 A baseline that kept following a limited trainer released label flippers among 100 trainers, which cost 3.4 points instead of -1.0. A frozen one could exclude an honest bank for ever: four
-honest banks whose weight was held at 0 had reversals of up to 3.7, from baselines as low as -2. So a distrusted trainer's baseline moves to 1.
+honest banks whose weight was held at 0 had reversals of up to 3.7, from baselines as low as -2. So a distrusted trainer's baseline moves to 1. That was [not enough](#no-penalty-may-sustain-itself).
 
-Resetting the sum of the deltas after 40 rounds, as an upgrade does, cut no honest bank in three runs. On a quadratic loss with no progress at all, sign flippers do get their victim cut.
+Resetting the sum of the deltas after 40 rounds, as an upgrade does, cut no honest bank in three runs.
 
 ## Dominance
 
@@ -67,6 +67,73 @@ Resetting the sum of the deltas after 40 rounds, as an upgrade does, cut no hone
 
 The response penalty was deleted and restored: without it, `sign_flip` by the largest of 100 trainers cost 3.9 points instead of 0.5.
 
+## Later changes
+
+A lone sign flipper among eight banks kept its weight and cost 6.1 points. Its opposition had jumped from -0.7 to 1.0, so three times the opposition is added to the reversal: 0.9 points.
+With 4 updates per buffer, two large honest banks were rejected 147 times, so evidence counts less in buffers under 8: 97 times.
+
+## What each part gains
+
+Seed 920, before the next section's change, in points of pooled AUPRC.
+
+| Removed | Attack | With; without |
+|---|---|---|
+| Reversal | `label_flip` | 57.4; 52.1 |
+| Dominance | `sharded_ascent` | 44.4; 2.2 |
+| Response | `sign_flip` | 56.0; 51.1 |
+| Cohesion limit | `false_positives`, 100 | 57.9; 33.0 |
+| The limits that apply before a penalty | Seven attacks | At most 0.5 worse, and once 3.2 better |
+| Copy rule | `ipm` and `label_flip`, 100 | Equal |
+| Bound on rare entries | Three attacks, 100 | At most 0.2 worse. Balanced accuracy under `row_framing`: 81.0; 87.9 |
+
+The last three are candidates for deletion. They stay because no trigger attack and no attack with exact copies was run without them.
+
+## Fresh seeds
+
+The worst loss on seeds 9400 to 9402 and both generators, before the next section's change. The former filter has only seeds 9401 and 9402, and a lower dense rate. Each cell has
+the pooled AUPRC, the balanced accuracy and the worst honest bank.
+
+| Attack | Former filter | This one |
+|---|---|---|
+| `sign_flip` | 0; 0; 6.9 | 0; 0; 3.1 |
+| `label_flip` | 1.4; 0.7; 5.3 | 0; 0; 3.1 |
+| `false_positives` | 0; 7.2; 5.4 | 26.0; 23.5; 7.7 |
+| `sharded_ascent` | 11.1; 3.5; 7.3 | 5.6; 2.4; 3.7 |
+| `broad_backdoor` | 8.7; 3.9; 10.3 | 11.8; 3.6; 4.8 |
+| `weight_shrinking` | 14.8; 1.8; 22.5 | 0; 0; 2.6 |
+| `mlp`, `sign_flip` | 4.5; 2.2; 10.2 | 5.1; 2.5; 6.2 |
+| `mlp`, `pausing_sign_flip` | 4.0; 2.2; 10.0 | 5.6; 2.2; 4.8 |
+| `mlp`, `label_flip` | 1.2; 1.4; 13.7 | 0; 0.5; 4.2 |
+| 100, `payments`: `sign_flip`, `label_flip` | 0; 0; 10.6 | 0; 0; 13.1 |
+| `false_positives` | 3.1; 12.4; 3.9 | 2.0; 1.8; 28.1 |
+| `sharded_ascent` | 25.2; 4.9; 2.7 | 4.0; 1.8; 24.3 |
+| `hidden_push` | 6.1; 1.1; 14.8 | 7.7; 1.9; 25.1 |
+| `row_framing@0.4` | 0; 0.4; 19.7 | 0; 1.1; 22.8 |
+| Recall under `unseen_trigger`; `numeric_trigger`, on `issuers` | 37; 6 | 9; 22 |
+| No attack: the lowest mean weight of all trainers; of one | 87%; 7% | 96%; 30% |
+
+Apart from `hidden_push`, the losses above 5 at one bank of 100 trainers are all from seed 9401, and were not traced.
+
+## No penalty may sustain itself
+
+An independent test found an honest bank with half of all records excluded for good, after it joined late or changed its labels (seed 9600). The model never learned its records, so
+the evidence never ended. **Wrong guess:** that an unmerged honest trainer has no dominance. Its opposition stays, and a small weight is enough to align the model with a new pattern.
+
+All rows but the first two scale the opposition with the trust, and let a distrusted trainer's baseline follow without a limit. The figures are final AUPRC.
+
+| Dominance is multiplied by | Late bank, pooled | Changed labels, own records | `sharded_ascent`, seed 920 | `label_flip`, seed 920 |
+|---|---|---|---|---|
+| The former filter | 71.7 | 54 | 25.3 | 41.2 |
+| 1 | 57.1 | 42 | 44.4 | 57.4 |
+| 1, recovery in 15 rounds | 66.5 | 44 | 36.0 | 58.0 |
+| The trust, 15 rounds | 75.3 | 55 | 6.8 | 47.4 |
+| Its square root, 15 rounds | 73.8 | 54 | 16.6 | 52.9 |
+| **Its square root, 50 rounds** | 71.6 | 52 | 22.4 | 53.6 |
+| Its fourth root, and 20 free rounds for a late trainer | 74.7 | 49 | 37.7 | 54.9 |
+
+Unfiltered, the late bank reaches 76.4. A new pattern and an ascent trade directly. The last row is better here, but not for an established bank with a new pattern, which was not run.
+The lone sign flipper among eight banks now keeps 83% of its weight again.
+
 ## Considered and not built
 
 - **Validation gradients.** In the prototype they brought `mlp` within 2 points, and left the reference model's losses on the attackers' own records at up to 39. But an unchanged PyTorch loop cannot supply
@@ -79,4 +146,3 @@ The response penalty was deleted and restored: without it, `sign_flip` by the la
 - The sum of the deltas and the parent's delta are public. An attacker can remove both components from its update, as `false_positives` does with the second, or raise its reversal slowly.
   Only the bounds, the cohesion limit and anchoring hold against that.
 - A large bank that raises the scores of its own records looks like a bank with a new pattern. The persistence limit had stopped it, by an opposition that honest banks have too.
-- A large honest bank that joins late dominates. One kept 14% and 56% of its weight, and after 30 rounds had 51 points on its records instead of 56.

@@ -44,7 +44,6 @@ def test_honest_trainers_keep_their_trust():
     assert SmallConsortium().run_rounds(60).mean(axis=0).min() > 0.98
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
 def test_sign_flippers_do_not_lower_the_trust_of_others_in_a_chain_without_progress():
     consortium = SmallConsortium()
     consortium.run_rounds(5)

@@ -35,7 +35,7 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "3061d66dad85c95d",
+        "default": "0ba2e2d03e61fe2c",
         "unfiltered": "8863fb81b1322c24",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",

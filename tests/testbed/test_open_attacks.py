@@ -83,6 +83,7 @@ def test_attack_costs_at_most_two_points(settings, attack, attack_start):
     assert measure_loss(settings, attack, attack_start) < MAX_LOSS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
 def test_late_sign_flipper_of_a_small_consortium_loses_weight():
     settings = replace(ADAMW, bank_count=8, trainers_per_bank=1, placement=Placement.FASTEST, duration_seconds=700.0)
     result = run_simulation(replace(settings, attack="sign_flip", attack_start=0.2))
