@@ -21,7 +21,8 @@ Cells are now; `unfiltered`; before. The bank is the changed one. On seed 9600, 
 | 100 trainers for 250 s, 9604 | 67.1 | | 0.66, a slow trainer |
 | The own pattern's bank has 40 times the records of each other bank, 9600 | 79.3 | 87 | 0.96 |
 | **It joins late**, 9600 | **57.1, 63.7**; 76.4; 71.7 | **35, 52**; 84; 74 | **0.13**; 0.33 |
-| That without the dominance | 75.5 | 82 | 0.97 |
+| The same on `issuers`, 9604 | **49.6**; 66.0; 65.4 | **47**; 80; 79 | **0.14**; 0.73 |
+| 9600 without the dominance | 75.5 | 82 | 0.97 |
 | It joins at 150 s of 1,200 | 76.7 | 82 | 0.17 |
 | It joins late, and labels a common pattern as legitimate | 54.2 | 26 | 0.10 |
 | It joins late with 2% of the records, 9602 | 72.3; 72.7 | 81; 82 | 0.94 |
@@ -92,3 +93,32 @@ A star marks the variant with the sum of the deltas. Under 0.7.0, that variant l
 
 **Wrong guess:** that the new filter is the cause of that difference. With rule version 7's filter and the present optimizer and trainer, the attack leaves 60.3 on 9602 and 28.1 on `issuers`.
 On 9603, the response test rejects the attackers from half of the run on, but the scores of their bank's records do not recover.
+
+## After the fix of the exclusions
+
+Commit cf90f4ae [scales the evidence with the trust](reversal.md#no-penalty-may-sustain-itself). The sections above precede it. Cells are the final AUPRC, and the lowest honest weight.
+
+| Run without attackers | Commit 7fad89a4 | The fix | No penalty for dominance | Dominance times the squared trust |
+|---|---|---|---|---|
+| The large bank joins late, 9600 | 57.1, 63.7; 0.13 | 72.1; 0.22 | 75.8; 0.73 | 72.4; 0.30 |
+| That on `issuers`, 9604 | 49.6; 0.14 | 59.9; 0.28 | 65.2; 0.90 | 64.8; 0.59 |
+| That for 1,200 s | | 68.8; 0.71 | | |
+| It joins late, and labels a common pattern as legitimate | 54.2; 0.10 | 68.2; 0.23 | | |
+| It joins late with 40 times the records, 9602 | 70.2; 0.25 | 70.3; 0.56 | | |
+| Its pattern reverses, 9600 | 64.2, 61.9; 0.51 | 66.4; 0.59 | 66.8; 0.89 | 66.6; 0.76 |
+| `issuers`, 9601, 1,800 s | 58.6; 0.24 | 58.5; 0.77 | | |
+
+The last two columns were other candidates. They raised the loss under `sharded_ascent` to 40.5 and 35.9. These are pooled losses, on seed 9603 unless stated:
+
+| Attack | Commit 7fad89a4 | The fix | Commit b680ace6 |
+|---|---|---|---|
+| `sign_flip` | 0.7 | 0.9 | |
+| `label_flip`; from version 0 | 0; 0 | 0.6; 1.8 | |
+| That for 1,500 s | 0 | **5.1** | 6.2 |
+| `sharded_ascent` | 7.6 | 13.7 | 16.0 |
+| `false_positives`; in balanced accuracy | 0; 12.9 | 6.2; 20.4 | |
+| `orthogonal_flip`; at the worst honest bank | 60.4; 4.1 | 63.8; 13.5 | |
+| That on `issuers`, 9601 | 25.2; 13.1 | 23.5; 13.9 | 18.1; 18.8 |
+| **`mlp`, plain `sign_flip`, 9602** | 4.8 | **6.3, 5.8** | 0.9 |
+
+The row of 1,500 s has one reference run, with the fix. In the last row, the attackers keep a weight of 0.64, and an honest bank loses 10. Under 0.7.0 they keep 0.12, and cost 0.6.
