@@ -132,7 +132,8 @@ All rows but the first two scale the opposition with the trust, and let a distru
 | Its fourth root, and 20 free rounds for a late trainer | 74.7 | 49 | 37.7 | 54.9 |
 
 Unfiltered, the late bank reaches 76.4. A new pattern and an ascent trade directly. The last row is better here, but not for an established bank with a new pattern, which was not run.
-The lone sign flipper among eight banks now keeps 83% of its weight again.
+The lone sign flipper among eight banks now keeps 83% of its weight again. On seed 9100, 2,400 s of `sharded_ascent` end at 49.2 instead of 60.9
+(the former filter: 53.5; 0.7.0: 61.9), and `pausing_sign_flip` costs `mlp` 2.2 instead of 1.9 (the former filter: 11.3).
 
 ## Considered and not built
 
