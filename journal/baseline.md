@@ -83,3 +83,24 @@ With 60 trainers that already submit every 2 to 3 s on easy data, rule version 8
 |---|---|---|---|---|
 | Release 0.8.0.dev0, at 3f1f5db | 13.8 to 15.2 s | 0.818 to 0.821 | 0.51 to 0.74 | 269 to 283 s |
 | Release 0.7.0 | 11.4 to 14.4 s | 0.802 to 0.805 | 0.27 to 0.53 | 183 to 200 s |
+
+### After the changes of the filter and the schedule
+
+With the source of cf90f4ae, rule version 8 is **slower than release 0.7.0 on all three seeds**: a median of 21.4 s against 15.1 s.
+Both sides ran `benchmarks/time_to_target.py --seed SEED` with the same scenario, shortened to `duration_seconds = 60`, on 32 virtual AMD EPYC cores
+that ran nothing else. The table has every run, in order, and there was no warm-up. No run broke a promise.
+
+| Seed | Release | Holds 80% | AUPRC at 60 s | Central | Share of central | Slow banks' recall (central) | Attackers' mean weight | Merged updates/s | Replicas' CPU time | Wait for the host's CPUs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 9800 | 0.7.0 | 15.0 s | 0.770 | 0.799 | 96.3% | 0.18 (0.75) | 0.05 | 16.8 | 100 s | 68 s |
+| 9800 | 0.8.0.dev0 | **25.7 s** | **0.760** | 0.805 | 94.5% | 0.49 (0.78) | 0.09 | 19.1 | 113 s | 0 s |
+| 9801 | 0.7.0 | 15.1 s | 0.805 | 0.824 | 97.6% | 0.43 (0.76) | 0.01 | 16.6 | 80 s | 0 s |
+| 9801 | 0.8.0.dev0 | **20.3 s** | **0.779** | 0.808 | 96.5% | 0.55 (0.72) | 0.12 | 18.6 | 125 s | 216 s |
+| 9802 | 0.7.0 | 18.6 s | 0.793 | 0.806 | 98.3% | 0.45 (0.80) | 0.11 | 16.3 | 108 s | 357 s |
+| 9802 | 0.8.0.dev0 | **21.4 s** | **0.761** | 0.808 | 94.2% | 0.71 (0.81) | 0.15 | 19.0 | 119 s | 69 s |
+
+- Slow banks' recall is higher on every seed. Acknowledgement p99 is 0.18 to 0.36 s, against 0.65 to 1.28 s.
+- The last column sums over all cores. Other tenants of the host do not explain the loss: the slowest run had no wait.
+- Each release trains its own central baseline, and the two differ by up to 0.016 at the same seed. The cause was not examined.
+- The cause of the loss was not isolated. Since 3f1f5db, the filter, the rate schedule and the discount of steps on superseded versions have changed.
+  The runs at 3f1f5db had other seeds, and the scenario's default duration is 120 s, so their final AUPRC does not compare with this table's.
