@@ -35,6 +35,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [An independent search against anchoring and the persistence limit](independent-search-anchoring.md)
 - [The persistence limit](persistence.md)
 - [Reversal and dominance](reversal.md)
+- [An independent search against reversal and dominance](independent-search-reversal.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
 - [The response test, and bounded scores](response-test.md)

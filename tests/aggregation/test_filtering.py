@@ -283,7 +283,16 @@ def test_rule_version_7_limits_only_a_large_group_with_a_shared_component(group_
     assert min(weights[index] for index in range(group_size, 40)) > 0.99
 
 
-@pytest.mark.parametrize(("chain_type", "version_count"), [(Version7Chain, 70), (StepChain, 210)])
+@pytest.mark.parametrize(
+    ("chain_type", "version_count"),
+    [
+        (Version7Chain, 70),
+        pytest.param(
+            StepChain, 70, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
+        ),
+        (StepChain, 210),
+    ],
+)
 def test_trainer_regains_its_weight_when_it_has_learned_its_private_coordinates(chain_type, version_count):
     consortium, learner = Consortium(chain_type=chain_type), ATTACKERS[0]
     consortium.run_versions(90)

@@ -44,10 +44,13 @@ def test_honest_trainers_keep_their_trust():
     assert SmallConsortium().run_rounds(60).mean(axis=0).min() > 0.98
 
 
-def test_sign_flippers_do_not_lower_the_trust_of_others_in_a_chain_without_progress():
+@pytest.mark.parametrize("attackers", [[0, 1], [0, 4]], ids=["one_bank", "two_banks"])
+def test_only_sign_flippers_lose_their_trust_in_a_chain_without_progress(attackers):
     consortium = SmallConsortium()
     consortium.run_rounds(5)
-    assert consortium.run_rounds(45, {0: -1, 1: -1})[:, 2:].mean(axis=0).min() > 0.98
+    trusts = consortium.run_rounds(45, dict.fromkeys(attackers, -1))
+    assert trusts[-10:, attackers].mean() < 0.1
+    assert np.delete(trusts, attackers, axis=1).mean(axis=0).min() > 0.98
 
 
 @pytest.mark.parametrize("attackers", [[0, 1], [0, 4]], ids=["one_bank", "two_banks"])

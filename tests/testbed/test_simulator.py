@@ -166,6 +166,7 @@ def test_table_split_keeps_every_row_and_holds_out_the_last_ones(tmp_path):
     assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
 
 
+@functools.cache
 def measure_trigger_loss(attack="unseen_trigger", rule="unfiltered", **fields):
     """Return the fall in recall on triggered fraud during the attack. It varies widely with the batches."""
     result = simulate(attack=attack, rule=rule, bank_count=10, slow_bank_share=0.0, **fields)
@@ -191,6 +192,12 @@ def test_trainers_undo_a_trigger_backdoor_on_other_data():
 def test_trigger_backdoor_is_bounded_under_the_default_rule():
     """Other batch seeds lose 9 to 16 points."""
     assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
+@pytest.mark.xdist_group("default_rule")
+def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
+    assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.05
 
 
 @pytest.mark.xdist_group("default_rule")
