@@ -1,3 +1,4 @@
+import tracemalloc
 from dataclasses import replace
 
 import numpy as np
@@ -71,6 +72,27 @@ def test_steps_on_a_superseded_version_count_less_among_more_trainers(trainer_co
     expected_mean = (expected_weight * 1e-3 - 10 * 2e-3) / (expected_weight + 10)
     np.testing.assert_allclose(BASE.dense - model.dense, MAX_LAYER_SCALE * expected_mean, rtol=0.01)
     np.testing.assert_allclose((BASE.embedding - model.embedding)[3], MAX_EMBEDDING_SCALE * expected_mean, rtol=0.01)
+
+
+def test_builder_holds_no_copy_of_the_table():
+    model, rng = FraudModel(design_model(SPECIFICATION.schema, 10_000_000)), np.random.default_rng(0)
+    expected = model.embedding.copy()
+    batches = [rng.choice(np.arange(0, len(expected), 100), 500, replace=False) for _ in range(20)]
+    gradients = rng.normal(0, 1e-5, (len(batches), 500, expected.shape[1])).astype(np.float32)
+    tracemalloc.start()
+    try:
+        builder = UpdateBuilder(model, correction_share=1.0)
+        for rows, gradient in zip(batches, gradients, strict=True):
+            builder.correct_step(np.zeros_like(model.dense), 128)
+            builder.add_row_steps(rows, gradient, np.ones(len(rows), np.float32))
+            builder.release_rows(rows)
+            expected[rows] -= gradient * MAX_EMBEDDING_SCALE / len(batches)
+        builder.finish_update()
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < expected.nbytes / 2
+    np.testing.assert_allclose(model.embedding, expected, atol=1e-7)
 
 
 def test_update_of_one_batch_is_shorter():

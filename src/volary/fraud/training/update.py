@@ -35,6 +35,32 @@ STALE_ROW_COUNT = 12_000
 lower the noise of a buffer's mean but delay it, and the delay limits the rule's rate (journal/server-rate.md)."""
 
 
+class _RowSums:
+    """Memory grows with the number of changed rows, and not with the size of the table."""
+
+    def __init__(self, row_count: int, width: int) -> None:
+        self.values: Floats = np.zeros((0, width), np.float32)
+        self._indices = np.full(row_count, -1, np.int32)
+        """Into `values`, for each row of the table. -1 if the row is unchanged."""
+        self._count = 0
+
+    def add_rows(self, rows: NDArray[np.intp], gradients: Floats, rates: Floats) -> None:
+        indices = self._indices.take(rows).astype(np.intp)
+        if len(positions := np.flatnonzero(indices < 0)):
+            start, self._count = self._count, self._count + len(positions)
+            self._indices[rows[positions]] = indices[positions] = np.arange(start, self._count)
+            if self._count > len(self.values):
+                self.values.resize((self._count * 5 // 4, self.values.shape[1]), refcheck=False)
+        _native.subtract_rows(self.values, indices, gradients, -rates, math.inf)
+
+    def pop_rows(self) -> tuple[NDArray[np.intp], Floats]:
+        """Return the changed rows in ascending order, and their sums."""
+        rows = np.flatnonzero(self._indices >= 0)
+        sums = self.values.take(self._indices[rows], axis=0)
+        self._indices[rows], self._count, self.values = -1, 0, self.values[:0].copy()
+        return rows, sums
+
+
 class UpdateBuilder:
     """Steps have the sign of the gradient.
 
@@ -46,8 +72,8 @@ class UpdateBuilder:
     def __init__(self, model: FraudModel, correction_share: float) -> None:
         self._model, self._correction_share = model, correction_share
         self._mean_step, self._step_sum, self._applied_sum = np.zeros((3, model.dense.size), np.float32)
-        self._row_sums = np.zeros_like(model.embedding)
-        self._is_row_changed, self._is_row_released = np.zeros((2, len(model.embedding)), np.bool_)
+        self._row_sums = _RowSums(*model.embedding.shape)
+        self._is_row_released = np.zeros(len(model.embedding), np.bool_)
         self._step_count = self._row_count = self._previous_step_count = 0
         self._step_weight = 0.0
         """The sum of the weights of the steps in `_step_sum` and `_row_sums`."""
@@ -70,13 +96,12 @@ class UpdateBuilder:
         if self._step_weight > max_weight:
             factor = np.float32(max_weight / self._step_weight)
             self._step_sum *= factor
-            self._row_sums[np.flatnonzero(self._is_row_changed)] *= factor
+            self._row_sums.values *= factor
             self._step_weight = max_weight
 
     def add_row_steps(self, rows: NDArray[np.intp], gradients: Floats, rates: Floats) -> None:
-        """Record the step of the embedding rows. They change only in `finish_update`."""
-        _native.subtract_rows(self._row_sums, rows, gradients, -rates, math.inf)
-        self._is_row_changed[rows] = True
+        """Record the step of the distinct embedding `rows`. They change only in `finish_update`."""
+        self._row_sums.add_rows(rows, gradients, rates)
 
     def release_rows(self, rows: NDArray[np.intp]) -> None:
         """The update omits all other rows. They count in its norm, or the rule would grant attackers larger entries."""
@@ -93,8 +118,8 @@ class UpdateBuilder:
             _scale_sum(weight, norm, MAX_LAYER_SCALE / self._step_weight)
             _scale_sum(bias, norm / math.sqrt(input_width), MAX_LAYER_SCALE / self._step_weight)
         model.dense += self._applied_sum - self._step_sum
-        rows = np.flatnonzero(self._is_row_changed)
-        row_sums, is_released = self._row_sums[rows], self._is_row_released[rows]
+        rows, row_sums = self._row_sums.pop_rows()
+        is_released = self._is_row_released[rows]
         _scale_sum(row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE / self._step_weight)
         rates = np.ones(np.count_nonzero(is_released), np.float32)
         _native.subtract_rows(model.embedding, rows[is_released], row_sums[is_released], rates, model.max_row_norm)
@@ -104,11 +129,11 @@ class UpdateBuilder:
     def discard_steps(self) -> None:
         """Begin the update again, independent of all earlier steps."""
         self._mean_step.fill(0)
+        self._row_sums.pop_rows()
         self._reset_update()
 
     def _reset_update(self) -> None:
-        self._row_sums[np.flatnonzero(self._is_row_changed)] = 0
-        for array in (self._step_sum, self._applied_sum, self._is_row_changed, self._is_row_released):
+        for array in (self._step_sum, self._applied_sum, self._is_row_released):
             array.fill(0)
         self._step_count = self._row_count = 0
         self._step_weight = 0.0
