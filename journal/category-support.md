@@ -102,3 +102,23 @@ A model that had not written it ran 28 loops against a store, each with and with
 | A dataclass or `UserDict` as the batch or the output | No row was released, with a warning | Their attributes are flattened |
 | The first output does not read the table | No row, and no warning | A warning |
 | Label smoothing of 0.1 without `augment_batch` | 22 of the 40 rows were released | Open: the gradient's sign is not the label, and the scale of the loss is unknown |
+
+## Loops that the hook does not see
+
+The fallback withheld a whole table with a warning. Loops that had trained their tables in release 0.7.0 thus lost about 6 points. 17 ways to call a module ran against a store, each with and
+without `set_holdout` and `augment_batch`. The table had a frequent row, one of 30 frauds, and 40 of one fraud each. No run released one of the 40.
+
+| Loop | Without those calls | With them |
+|---|---|---|
+| Plain, `torch.compile(model)`, `DataParallel`, master weights, `autocast`, own score function, two passes per batch | Trains | Trains |
+| Reentrant checkpoints of a part, of a `Sequential`, or of the whole module | Trains | Trains |
+| `model.forward(...)` | Trains | Trains |
+| `model.compile()`, a compiled step, a `forward` method that was saved earlier, single layers, scores changed in place | `InputError` | Trains |
+| Single layers, and a score function under `no_grad` | `InputError` | `InputError` |
+
+- A reentrant checkpoint refuses `autograd.grad`. `backward()` would run the user's hooks, those of `DistributedDataParallel` and an optimizer inside the backward pass. So the probe replaces the checkpoint with a plain call.
+- `forward` is wrapped only after a table's gradient has arrived without an observed call of the whole module. Wrapping every module would change what `torch.jit.script` and the compiler see.
+  The batch before that is dropped: an inner layer of width 2 had passed for class logits, and its false labels released a row of four frauds.
+- Not built: replaying only the `Embedding`'s input when a loop calls single layers. The other features never pass a hook, so distinct frauds of one merchant look like repeated draws of one.
+- Not built: differentiating every output. A second head with a tied table depends on all rows, and would release them.
+- A table that is tied to a `Linear` layer is sent whole if no score is observed. A test of release 0.7.0 trains such a language model, whose every output depends on every row.

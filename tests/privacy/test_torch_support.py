@@ -9,9 +9,11 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.utils.checkpoint import checkpoint
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
+from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
 from volary.trainer.torch_support import MIN_FRAUD_COUNT, CategoryGuard
 
@@ -107,18 +109,77 @@ def test_compiled_module_is_guarded_without_a_graph_break(table_name):
     assert list_released_rows(model, create_loss(compiled)) == SUPPORTED_ROWS
 
 
-@pytest.mark.parametrize(("is_announced", "expected_rows"), [(False, []), (True, SUPPORTED_ROWS)])
-def test_module_inside_a_compiled_function_needs_announced_batches(is_announced, expected_rows, caplog):
+def compile_loss(model):
+    return torch.compile(create_loss(model), backend="aot_eager", fullgraph=True)
+
+
+def call_layers(model):
+    return create_loss(lambda amounts, merchants: amounts + model.norm(model.table(merchants)).sum(1))
+
+
+@pytest.mark.parametrize("create_hidden_loss", [compile_loss, call_layers])
+def test_loop_without_an_observable_call_needs_announced_batches(create_hidden_loss):
     torch.compiler.reset()
-    compute_loss = torch.compile(create_loss(model := Network()), backend="aot_eager", fullgraph=True)
-    assert list_released_rows(model, compute_loss, is_announced) == expected_rows
-    assert ("augment_batch" in caplog.text) != is_announced
+    with pytest.raises(InputError, match=r"'table.weight'.*augment_batch.*mark_public"):
+        list_released_rows(model := Network(), create_hidden_loss(model))
+    assert list_released_rows(model, create_hidden_loss(model), is_announced=True) == SUPPORTED_ROWS
+    assert list_released_rows(mark_public(model), create_hidden_loss(model)) == list(range(ROW_COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook observes a direct call of forward")
-def test_direct_call_of_forward_trains_the_table():
+def test_table_of_a_tied_output_layer_is_guarded_only_if_the_module_has_scores():
     model = Network()
-    assert list_released_rows(model, create_loss(model.forward)) == SUPPORTED_ROWS
+    model.decoder = nn.Linear(2, ROW_COUNT)
+    model.decoder.weight = model.table.weight
+
+    def compute_decoder_loss(features, _):
+        return functional.cross_entropy(model.decoder(model.table(features[1])), features[1])
+
+    assert list_released_rows(model, compute_decoder_loss) == list(range(ROW_COUNT))
+    rows = list_released_rows(model, lambda *batch: create_loss(model)(*batch) + compute_decoder_loss(*batch))
+    assert rows == SUPPORTED_ROWS
+
+
+def test_updates_without_training_need_no_batch():
+    with open_guard(model := Network()) as guard:
+        for _ in range(10):
+            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((10, 2), np.float32)})
+    assert not update["table"].any()
+
+
+@pytest.mark.parametrize("table_name", ["embedding", "index"])
+def test_direct_call_of_forward_trains_the_table(table_name):
+    model, copies = Network(table_name), []
+
+    def call_forward(amounts, merchants):
+        copies[:] = copy.deepcopy(model), pickle.dumps(model) if table_name == "embedding" else b""
+        return model.forward(amounts=amounts, merchants=merchants)
+
+    assert list_released_rows(model, create_loss(call_forward)) == SUPPORTED_ROWS
+    assert "forward" not in vars(model) and copies[0].forward.__self__ is copies[0] and b"volary" not in copies[1]
+
+
+def test_direct_call_of_forward_is_observed_after_a_framework_has_assigned_the_method():
+    model = Network()
+    model.forward = method = model.forward
+    assert list_released_rows(model, create_loss(lambda *features: model.forward(*features))) == SUPPORTED_ROWS
+    assert model.forward is method
+
+
+@pytest.mark.parametrize("is_reentrant", [False, True])
+@pytest.mark.parametrize("is_table_inside", [False, True])
+def test_checkpointed_module_trains_the_table(is_table_inside, is_reentrant, caplog):
+    class CheckpointedNetwork(Network):
+        def forward(self, amounts, merchants):
+            if is_table_inside:
+                inputs = amounts + self.norm.bias[0]
+                return checkpoint(super().forward, inputs, merchants, use_reentrant=is_reentrant)
+            return amounts + checkpoint(self.norm, self.table(merchants), use_reentrant=is_reentrant).sum(1)
+
+    model = CheckpointedNetwork()
+    assert list_released_rows(model) == SUPPORTED_ROWS
+    assert not caplog.text
+    scores = checkpoint(model.norm, model.table.weight, use_reentrant=True)
+    assert scores.grad_fn.name() == "CheckpointFunctionBackward"
 
 
 def test_scripted_module_is_guarded():
@@ -151,14 +212,14 @@ def test_batch_and_output_may_be_objects(container_class):
     assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
 
 
-def test_table_that_the_first_score_does_not_read_is_reported(caplog):
+def test_table_that_the_first_score_does_not_read_is_refused():
     class TwoHeads(Network):
         def forward(self, amounts, merchants):
             return amounts * self.norm.weight[0], super().forward(amounts, merchants)
 
     model = TwoHeads()
-    assert list_released_rows(model, create_loss(lambda *features: sum(model(*features)))) == []
-    assert "does not depend on ['table.weight']" in caplog.text
+    with pytest.raises(InputError, match=r"'table.weight'.*does not depend on it"):
+        list_released_rows(model, create_loss(lambda *features: sum(model(*features))))
 
 
 @pytest.mark.parametrize(
@@ -226,11 +287,24 @@ def test_labels_are_read_from_a_keyword_if_the_module_computes_the_loss():
     assert list_released_rows(model, lambda features, labels: model(*features, labels=labels)["loss"]) == SUPPORTED_ROWS
 
 
-def test_module_that_fails_in_evaluation_mode_releases_no_row(caplog):
+def test_module_that_fails_in_evaluation_mode_is_refused():
     model = Network()
     model.register_forward_hook(lambda module, _, scores: scores if module.training else scores.detach())
-    assert list_released_rows(model) == []
-    assert "no differentiable score" in caplog.text
+    with pytest.raises(InputError, match="no differentiable score"):
+        list_released_rows(model)
+
+
+def test_records_whose_call_fails_hide_no_other_record(caplog):
+    model = Network()
+    with open_guard(model) as guard:
+        features, labels = create_batch()
+        others = features[0][-100:] + 1, features[1][-100:]
+        guard.observer.announce_batch(lambda *_: 1 / 0, others, others, torch.ones(100))
+        create_loss(model)(features, labels).backward()
+        for _ in range(4):
+            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((10, 2), np.float32)})
+    assert np.flatnonzero(update["table"].any(1)).tolist() == SUPPORTED_ROWS
+    assert "ZeroDivisionError" in caplog.text
 
 
 def test_repeated_batch_makes_no_row_of_a_single_record_frequent():

@@ -1,16 +1,18 @@
-"""Observes the training batches of a PyTorch loop, without changing any module.
+"""Observes the training batches of a PyTorch loop.
 
 One hook of the process sees each call of a module that holds a watched tensor and returns scores. The labels come from
 `announce_batch`, a keyword `labels`, or the backward pass, since a loss falls as the score of a fraud rises.
+No module is changed, unless the loop bypasses the hook by calling `forward`.
 """
 
+import contextlib
 import functools
 import warnings
 from collections import UserDict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, is_dataclass
-from types import SimpleNamespace
-from typing import Any
+from types import MethodType, SimpleNamespace
+from typing import Any, cast
 
 import torch
 from torch.nn.modules.module import register_module_forward_hook
@@ -71,11 +73,25 @@ class BatchObserver:
         self._add_batch = add_batch
         self._recent_batches: deque[ObservedBatch] = deque(maxlen=_NESTED_CALL_COUNT)
         self._announced_batch: ObservedBatch | None = None
-        self.is_paused = False
+        self._last_function: Callable[..., Any] | None = None
+        self._wrappers = contextlib.ExitStack()
+        self.is_paused = self._has_wrappers = False
 
     def watch_tensors(self, tensors: Iterable[torch.Tensor]) -> None:
         _observers.update(dict.fromkeys(map(id, tensors), self))
         _update_hook()
+
+    def wrap_forward_methods(self, root: torch.nn.Module) -> bool:
+        """Observe direct calls of `forward` until `close`. Return False if that is already so, or is not needed."""
+        observed = self._last_function.parameters() if isinstance(self._last_function, torch.nn.Module) else ()
+        if self._has_wrappers or self._announced_batch is not None or set(observed) >= set(root.parameters()):
+            return False
+        self._has_wrappers = True
+        for module in root.modules():
+            is_method = isinstance(module.forward, MethodType) and module.forward.__self__ is module
+            if is_method and _find_observer(module) is self:
+                self._wrappers.enter_context(_wrap_forward(module))
+        return True
 
     def announce_batch(
         self,
@@ -115,8 +131,9 @@ class BatchObserver:
         for key in [key for key, observer in _observers.copy().items() if observer is self]:
             del _observers[key]
         _update_hook()
+        self._wrappers.close()
         self._recent_batches.clear()
-        self._announced_batch = None
+        self._announced_batch, self._last_function, self._has_wrappers = None, None, False
 
     def _record_labels(self, batch: ObservedBatch, gradients: torch.Tensor | None) -> None:
         self._recent_batches.clear()
@@ -126,6 +143,7 @@ class BatchObserver:
             batch.hashes, batch.signs, self._announced_batch = announced.hashes, announced.signs, None
         else:
             batch.signs = compute_log_odds(gradients.detach())
+        self._last_function = batch.function
         self._add_batch(batch)
 
 
@@ -145,14 +163,38 @@ def _update_hook() -> None:
         (_KEYWORD_HOOKS or {}).pop(handle.id, None)
 
 
+@contextlib.contextmanager
+def _wrap_forward(module: torch.nn.Module) -> Iterator[None]:
+    """A copy of `module` binds the wrapper to itself, and a pickled one gets the method of its class."""
+    attributes, function = vars(module), cast(MethodType, module.forward).__func__
+
+    @functools.wraps(function)
+    def call_forward(self: torch.nn.Module, /, *arguments: Any, **keywords: Any) -> Any:
+        output = function(self, *arguments, **keywords)
+        _dispatch_call(self, arguments, keywords, output)
+        return output
+
+    previous = attributes.get("forward")
+    attributes["forward"] = wrapper = MethodType(call_forward, module)
+    try:
+        yield
+    finally:
+        if attributes.get("forward") is wrapper:
+            del attributes["forward"]
+            if previous is not None:
+                attributes["forward"] = previous
+
+
+def _find_observer(module: torch.nn.Module) -> BatchObserver | None:
+    return next(filter(None, map(_observers.get, map(id, module.parameters()))), None)
+
+
 def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output: Any) -> None:
     if not is_eager() or isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag):
         return
-    if (scores := find_scores(keywords_and_output[-1])) is None:
-        return
-    observer = next(filter(None, map(_observers.get, map(id, module.parameters()))), None)
-    if observer is not None and not observer.is_paused:
-        observer.observe_call(module, arguments, {} if _KEYWORD_HOOKS is None else keywords_and_output[0], scores)
+    *keywords, output = keywords_and_output
+    if (scores := find_scores(output)) is not None and (observer := _find_observer(module)) and not observer.is_paused:
+        observer.observe_call(module, arguments, keywords[0] if keywords else {}, scores)
 
 
 def is_eager() -> bool:

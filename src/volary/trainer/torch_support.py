@@ -2,12 +2,14 @@
 
 Invariant: an update has a row of a table only after the scores of MIN_FRAUD_COUNT distinct frauds, or of about
 FREQUENT_SHARE of the legitimate records, were found to depend on it. Autograd finds that, so it does not matter how the
-module reads the table. Whatever cannot be observed or differentiated supports no row.
+module reads the table. Whatever cannot be observed or differentiated supports no row. If that applies to all reads of a
+table that the loop trains, the update raises InputError, since the consortium would never receive that training.
 """
 
 import contextlib
 import functools
 import logging
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -16,10 +18,12 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch.utils._pytree import TreeSpec, tree_unflatten
+from torch.utils.checkpoint import CheckpointFunction
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from volary.codec.layout import FloatArray
 from volary.privacy.support import FREQUENT_SHARE
+from volary.protocol.errors import InputError
 from volary.trainer.torch_batches import (
     BatchObserver,
     ObservedBatch,
@@ -39,6 +43,8 @@ MAX_READ_SHARE = 0.5
 """A parameter outside PyTorch's own layers is a table if a gradient reaches less than this share of its entries."""
 
 _INSPECTED_GRADIENT_COUNT = 8
+_MAX_UNOBSERVED_GRADIENT_COUNT = 3
+"""A direct call of `forward` is observed only after the first, and one backward pass may yield several."""
 _BUCKET_COUNT = 31
 """A fraud's hash selects its bucket. A row counts each bucket once, so repeated draws of a fraud count once."""
 _GROUP_SIZE = round(1 / FREQUENT_SHARE)
@@ -52,6 +58,7 @@ _MIN_PASS_COUNT, _BATCHES_PER_PASS = 8, 4
 """Of the backward passes for frauds in one update, which take the fullest buckets."""
 _GRADIENT_ENTRY_BUDGET = 2**26
 """Per update, in main memory: each backward pass writes a gradient of the tables' size."""
+_SETTINGS_LOCK = threading.Lock()
 
 
 class _Record(NamedTuple):
@@ -69,17 +76,19 @@ class _Table:
         self.tensor, self._row_count = tensor, row_count
         self._bucket_bits = np.zeros(row_count, np.uint32)
         self.group_counts = np.zeros(row_count, np.uint8)
+        self.gradient_count = 0
+        """Of the loop's own backward passes."""
+        self.is_reached = False
+        """Whether a differentiated score has depended on the table."""
 
     def find_rows(self, gradient: torch.Tensor | None) -> NDArray[np.int64]:
         """Random factors sum each row faster than `any`. A sum that cancels only hides a read."""
         if gradient is None:
             return np.zeros(0, np.int64)
+        self.is_reached = True
         rows = gradient.to_dense().reshape(self._row_count, -1)
         factors = torch.from_numpy(np.random.default_rng(0).uniform(1, 2, rows.shape[1])).to(rows)
         return (rows @ factors).nonzero()[:, 0].cpu().numpy()
-
-    def has_reads(self) -> bool:
-        return bool(self.group_counts.any() or self._bucket_bits.any())
 
     def add_bucket(self, rows: NDArray[np.int64], bucket: int) -> None:
         self._bucket_bits[rows] |= np.uint32(1 << bucket)
@@ -107,9 +116,10 @@ class CategoryGuard:
         self._fraud_hashes: set[int] = set()
         self._legitimate: list[_Record] = []
         self._group_count, self._rng = 0, np.random.default_rng(0)
-        self._batch_count = self._counted_batch_count = self._blind_update_count = 0
+        self._batch_count = self._counted_batch_count = 0
         self._trained_tables: dict[str, int] = {}
-        self._is_open = self._has_warned = False
+        self._is_open = False
+        self._failure: str | None = None
 
     @property
     def has_tables(self) -> bool:
@@ -127,14 +137,15 @@ class CategoryGuard:
                     continue
                 if _is_embedding_layer(module) and tensor.ndim == 2 and tensor.numel():
                     self._add_table(tensor, len(tensor))
-                elif tensor not in self._handles and tensor.numel() > 1:
+                if tensor not in self._handles and tensor.numel() > 1:
                     self._inspect_gradients(tensor)
 
     def withhold_rows(self, tensors: Mapping[str, torch.Tensor], update: Mapping[str, FloatArray]) -> None:
         """Zero the unsupported rows in the contiguous arrays of `update`. Both mappings have the layout's names."""
         if self._is_open:
             self.install_hooks()  # An assignment may have replaced a parameter.
-        if not (tables := {name: self._tables[id(t)] for name, t in tensors.items() if id(t) in self._tables}):
+        tables = {name: self._tables[id(tensor)] for name, tensor in tensors.items() if id(tensor) in self._tables}
+        if not (tables := {name: table for name, table in tables.items() if not self._is_output_layer(table)}):
             return
         trained = {name: id(table) for name, table in tables.items() if table.tensor.requires_grad}
         if trained != self._trained_tables:  # A new table has to see the known records too.
@@ -144,14 +155,10 @@ class CategoryGuard:
                 table.group_counts.fill(0)
         with self._enable_gradients():
             self._count_reads()
+        for name in trained:
+            self._check_table(name, tables[name])
         for name, table in tables.items():
             table.withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
-        unread_names = [name for name in trained if not tables[name].has_reads()]
-        if unread_names and self._group_count >= _MIN_GROUP_COUNT:
-            self._warn_of_withheld_tables(f"the first score that the module returns does not depend on {unread_names}")
-        self._blind_update_count += bool(trained) and not self._batch_count
-        if self._blind_update_count > 1:  # The first gradient of a table may precede the first observed batch.
-            self._warn_of_withheld_tables(f"no batch of {[*trained]} was observed: pass batches through augment_batch")
 
     def close(self) -> None:
         self.observer.close()
@@ -160,6 +167,29 @@ class CategoryGuard:
         for collection in (self._tables, self._batches, self._frauds, self._fraud_hashes, self._legitimate):
             collection.clear()
         self._group_count, self._is_open = 0, False
+
+    def _is_output_layer(self, table: _Table) -> bool:
+        """Return whether the module has no fraud scores and a dense layer reads all rows, as in a language model."""
+        layers = filter(_is_dense_layer, self._module.modules())
+        is_unobserved = not self._batch_count and table.gradient_count > _MAX_UNOBSERVED_GRADIENT_COUNT
+        return is_unobserved and any(table.tensor in set(layer.parameters(recurse=False)) for layer in layers)
+
+    def _check_table(self, name: str, table: _Table) -> None:
+        if table.is_reached or table.gradient_count <= _MAX_UNOBSERVED_GRADIENT_COUNT:
+            return
+        if not self._batch_count:
+            cause = "no call of an uncompiled module that returns one score for each record was observed"
+            advice = "Call `features = trainer.augment_batch(features, labels)` before each forward pass"
+        elif self._group_count >= _MIN_GROUP_COUNT:
+            cause = self._failure or "the first score that the module returns does not depend on it"
+            advice = "Let the module, or the score function of `set_holdout`, return a differentiable score that does"
+        else:
+            return
+        raise InputError(
+            f"updates would omit the lookup table {name!r}, since {cause}. {advice}. To send every row instead, which"
+            " reveals single frauds, call `volary.trainer.pytorch.mark_public(model)` before you open the trainer"
+            " (docs/privacy.md#lookup-tables-in-pytorch)"
+        )
 
     def _add_table(self, tensor: torch.Tensor, row_count: int) -> None:
         self._tables[id(tensor)] = _Table(tensor, row_count)
@@ -170,11 +200,16 @@ class CategoryGuard:
 
         def inspect_gradient(gradient: torch.Tensor | None) -> None:
             nonlocal remaining_count
-            if remaining_count and gradient is not None and is_eager():
+            if gradient is None or self.observer.is_paused or not is_eager():
+                return
+            if (table := self._tables.get(id(tensor))) is not None:
+                table.gradient_count += 1
+                if table.gradient_count == 1 and self.observer.wrap_forward_methods(self._module):
+                    self._batches.clear()  # The output of an inner layer may have passed for the scores.
+            elif remaining_count:
                 read_count = int(gradient.to_dense().count_nonzero())
                 remaining_count -= read_count > 0
                 if 0 < read_count < MAX_READ_SHARE * gradient.numel():
-                    remaining_count = 0
                     self._add_table(tensor, tensor.numel())
 
         if tensor.is_floating_point():
@@ -237,34 +272,55 @@ class CategoryGuard:
         batches = defaultdict(list)
         for record in records:
             batches[record.signature].append(record)
-        try:
-            total = torch.stack(list(map(_sum_scores, batches.values()))).sum()
-            gradients = torch.autograd.grad(total, [table.tensor for table in tables], allow_unused=True)
-        except Exception as error:  # The module's code may raise anything, and the rest of the update is still useful.
-            self._warn_of_withheld_tables(f"differentiating the scores in evaluation mode raised {error!r}")
-            return []
+        sums = []
+        for batch in batches.values():
+            with self._record_failure():
+                sums.append(_sum_scores(batch))
+        gradients: Sequence[torch.Tensor | None] = [None] * len(tables)
+        with self._record_failure():
+            gradients = torch.autograd.grad(sums, [table.tensor for table in tables], allow_unused=True)
         return [(table, table.find_rows(gradient)) for table, gradient in zip(tables, gradients, strict=True)]
 
     @contextlib.contextmanager
-    def _enable_gradients(self) -> Iterator[None]:
-        """cuDNN has no backward pass of a recurrent layer in evaluation mode."""
-        was_cudnn_enabled, self.observer.is_paused = torch.backends.cudnn.enabled, True
+    def _record_failure(self) -> Iterator[None]:
+        """The module's code may raise anything, and perhaps only for some records."""
         try:
-            torch.backends.cudnn.enabled = False
+            yield
+        except Exception as error:
+            if self._failure is None:
+                self._failure = f"differentiating the scores in evaluation mode raised {error!r}"
+                logger.warning("some records support no row of a lookup table, since %s", self._failure)
+
+    @contextlib.contextmanager
+    def _enable_gradients(self) -> Iterator[None]:
+        self.observer.is_paused = True
+        try:
             with (
                 use_evaluation_mode(self._module),
                 torch.inference_mode(False),
                 torch.enable_grad(),
                 torch.random.fork_rng([]),
+                _use_plain_operations(),
             ):
                 yield
         finally:
-            torch.backends.cudnn.enabled, self.observer.is_paused = was_cudnn_enabled, False
+            self.observer.is_paused = False
 
-    def _warn_of_withheld_tables(self, cause: str) -> None:
-        if not self._has_warned:
-            self._has_warned = True
-            logger.warning("updates omit the lookup tables, since %s (docs/privacy.md#category-support)", cause)
+
+@contextlib.contextmanager
+def _use_plain_operations() -> Iterator[None]:
+    """Turn off what `autograd.grad` cannot differentiate in evaluation mode, in the whole process.
+
+    That is cuDNN's recurrent layers and reentrant checkpoints. Their replacements compute the same gradients.
+    """
+    with _SETTINGS_LOCK:
+        was_cudnn_enabled, torch.backends.cudnn.enabled = torch.backends.cudnn.enabled, False
+        CheckpointFunction.apply = lambda function, _, *arguments: function(*arguments)  # type: ignore[method-assign]
+        try:
+            yield
+        finally:
+            del CheckpointFunction.apply
+            torch.backends.cudnn.enabled = was_cudnn_enabled
 
 
 def _is_embedding_layer(module: torch.nn.Module) -> bool:
