@@ -107,12 +107,20 @@ def open_file_atomically(path: Path, mode: int = 0o600) -> Iterator[BinaryIO]:
     sync_directory(path.parent)
 
 
+def append_checksum(content: bytes) -> bytes:
+    return content + compute_hash(content).encode()
+
+
+def strip_checksum(data: bytes) -> bytes | None:
+    """Invert `append_checksum`, or return None if `data` does not match its checksum."""
+    content = data[:-_CHECKSUM_LENGTH]
+    return content if append_checksum(content) == data else None
+
+
 def write_checksummed_file(path: Path, content: bytes) -> None:
-    write_file_atomically(path, content + compute_hash(content).encode())
+    write_file_atomically(path, append_checksum(content))
 
 
 def read_checksummed_file(path: Path) -> bytes | None:
     """Return None if the file is gone, unreadable or corrupt."""
-    data = read_file_if_readable(path) or b""
-    content, checksum = data[:-_CHECKSUM_LENGTH], data[-_CHECKSUM_LENGTH:]
-    return content if checksum == compute_hash(content).encode() else None
+    return strip_checksum(read_file_if_readable(path) or b"")

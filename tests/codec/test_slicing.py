@@ -62,7 +62,6 @@ def test_pieces_are_payloads_that_join_to_the_original(seed):
     indices, values = decode_sparse(SLICED_LAYOUT, payload)
     blocks = np.searchsorted(SLICED_LAYOUT.block_offsets, indices, side="right") - 1
     for index, model_slice in enumerate(slicing.create_slices(SLICED_LAYOUT, SLICE_COUNT)):
-        slicing.validate_piece(SLICED_LAYOUT, index, pieces[index])
         piece_indices, piece_values = decode_sparse(SLICED_LAYOUT, pieces[index])
         np.testing.assert_array_equal(piece_indices, indices[np.isin(blocks, model_slice.blocks)])
         np.testing.assert_array_equal(piece_values, values[np.isin(blocks, model_slice.blocks)])
@@ -75,8 +74,9 @@ def test_small_layout_has_its_payload_as_the_only_piece():
 
 def test_payload_is_valid_exactly_if_it_splits_into_valid_pieces():
     def validate_by_pieces(payload):
-        for index, piece in enumerate(slicing.split_payload(SLICED_LAYOUT, payload)):
-            slicing.validate_piece(SLICED_LAYOUT, index, piece)
+        for piece in (pieces := slicing.split_payload(SLICED_LAYOUT, payload)):
+            count_entries(SLICED_LAYOUT, piece)
+        slicing.join_pieces(SLICED_LAYOUT, pieces)
 
     rng = np.random.default_rng(0)
     payload = generate_payload(SLICED_LAYOUT, rng)
@@ -89,9 +89,7 @@ def test_payload_is_valid_exactly_if_it_splits_into_valid_pieces():
 def test_piece_with_a_block_of_another_slice_is_refused():
     block_index = int(slicing.create_slices(SLICED_LAYOUT, SLICE_COUNT)[1].blocks[0])
     piece = pack_payload(SLICED_LAYOUT, [Block(block_index, [0], [0])])
-    slicing.validate_piece(SLICED_LAYOUT, 1, piece)
-    with pytest.raises(RefusalError, match="not in slice 0"):
-        slicing.validate_piece(SLICED_LAYOUT, 0, piece)
+    assert slicing.join_pieces(SLICED_LAYOUT, slicing.split_payload(SLICED_LAYOUT, piece)) == piece
     with pytest.raises(RefusalError, match="not in slice 0"):
         slicing.join_pieces(SLICED_LAYOUT, [piece] * SLICE_COUNT)
 

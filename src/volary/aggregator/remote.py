@@ -3,7 +3,6 @@
 It keeps no state of its own. Its report in the store tells it where to resume.
 """
 
-import asyncio
 import logging
 import time
 from collections import deque
@@ -11,7 +10,7 @@ from collections import deque
 from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.client.store_client import StoreClient
-from volary.concurrency import cancel_tasks, run_periodically
+from volary.concurrency import run_periodically, run_until_error
 from volary.identity.signatures import Signer
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, RefusalError
@@ -38,14 +37,10 @@ class RemoteAggregator:
         self._next_reminder_time = 0.0
 
     async def run_forever(self) -> None:
-        tasks = [
-            asyncio.create_task(run_periodically(self._client.confirm_roster, ROSTER_POLL_INTERVAL)),
-            asyncio.create_task(run_periodically(self._verify_new_versions, HEAD_POLL_INTERVAL)),
-        ]
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            await cancel_tasks(tasks)
+        await run_until_error(
+            run_periodically(self._client.confirm_roster, ROSTER_POLL_INTERVAL),
+            run_periodically(self._verify_new_versions, HEAD_POLL_INTERVAL),
+        )
 
     async def _verify_new_versions(self) -> None:
         try:
@@ -71,7 +66,7 @@ class RemoteAggregator:
     async def _list_unchecked_versions(self) -> list[int]:
         head = (await self._client.poll_head()).head
         response = await self._client.get_verification_reports()
-        report = authenticate_reports(self._client.verifier, response).get(self._signer.identity.member_id)
+        report = authenticate_reports(self._client.verifier, response.reports).get(self._signer.identity.member_id)
         self._has_report = report is not None
         matched, mismatched = (report.matched, report.mismatched) if report else ((), ())
         self._remind_if_due(mismatched)

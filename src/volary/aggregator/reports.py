@@ -9,7 +9,8 @@ from volary.identity.signatures import Signer, Verifier
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
-from volary.protocol.verification import MAX_RANGE_COUNT, VERIFIER_ROLES, VerificationReport, VerificationReports
+from volary.protocol.roster import Signed
+from volary.protocol.verification import MAX_RANGE_COUNT, VERIFIER_ROLES, VerificationReport
 from volary.protocol.version_ranges import collect_ranges, subtract_ranges
 from volary.retry import Backoff
 
@@ -21,10 +22,10 @@ class VersionResult:
     """Whether the version equals its recomputation."""
 
 
-def authenticate_reports(verifier: Verifier, response: VerificationReports) -> dict[str, VerificationReport]:
+def authenticate_reports(verifier: Verifier, signed_reports: Mapping[str, Signed]) -> dict[str, VerificationReport]:
     """Raise IntegrityError unless each report is signed by the member under whose ID the store lists it."""
     reports = {}
-    for member_id, signed in response.reports.items():
+    for member_id, signed in signed_reports.items():
         signer = read_identity(signed.certificate)
         if signer.member_id != member_id or signer.role not in VERIFIER_ROLES:
             raise IntegrityError(f"the report of {member_id} is signed by {signer.role} {signer.member_id}")
@@ -56,7 +57,7 @@ async def publish_results(client: StoreClient, signer: Signer, results: Mapping[
     mismatched = collect_ranges(version for version, result in results.items() if not result.is_equal)
     backoff = Backoff(client.timeout)
     while True:
-        reports = authenticate_reports(client.verifier, await client.get_verification_reports())
+        reports = authenticate_reports(client.verifier, (await client.get_verification_reports()).reports)
         previous = reports.get(signer.identity.member_id) or VerificationReport(0, 0, "", (), ())
         polled = await client.poll_head(previous.head_version)
         head, previous = polled.head, await drop_lost_history(client, previous, polled)

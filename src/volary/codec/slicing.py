@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from volary.codec import _native
 from volary.codec.layout import Layout
-from volary.codec.sparse import check_header, count_entries, create_payload
+from volary.codec.sparse import check_header, create_payload
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.update import UpdateHeader, compute_slice_root, hash_piece
@@ -153,15 +153,6 @@ def join_pieces(layout: Layout, pieces: Sequence[Buffer]) -> bytes:
     return create_payload(
         layout, [views[index][start:stop] for index, (start, stop) in ranges], int(blocks[:, 3].sum())
     )
-
-
-def validate_piece(layout: Layout, slice_index: int, piece: Buffer) -> None:
-    """Raise RefusalError unless `piece` is well-formed and has only blocks of its slice.
-
-    The limits on size and entry count apply to whole payloads.
-    """
-    count_entries(layout, piece)
-    _list_piece_blocks(layout, slice_index, piece)
 
 
 def hash_pieces(pieces: Sequence[Buffer]) -> list[bytes]:

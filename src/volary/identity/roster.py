@@ -115,6 +115,10 @@ def check_member_count(roster: Roster, parent: Roster) -> None:
         raise InputError(f"the roster would have {len(roster.members):,} members; the limit is {MAX_MEMBER_COUNT:,}")
 
 
+def format_url(host: str, port: int) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
 def parse_url(url: str) -> tuple[str, int]:
     """Return the host and port of `https://HOST:PORT`, or raise InputError."""
     host, port = split_url(url)

@@ -85,6 +85,9 @@ class AuditReport:
     unverified_ranges: list[UnverifiedRange] = field(default_factory=list)
     verdict: Literal["passed", "incomplete", "failed"] = "incomplete"
 
+    def set_verdict(self) -> None:
+        self.verdict = "failed" if self.findings else "incomplete" if self.unverified_ranges else "passed"
+
 
 class _Log(NamedTuple):
     acknowledgements: list[Acknowledgement]
@@ -116,7 +119,7 @@ async def audit_store(
             report.findings.append(Finding(FindingCode(problem.code), problem.version, problem.message))
         else:
             report.warnings.append(problem.message)
-    report.verdict = "failed" if report.findings else "incomplete" if report.unverified_ranges else "passed"
+    report.set_verdict()
     return report
 
 

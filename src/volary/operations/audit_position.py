@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import read_file_if_readable, write_file_atomically
+from volary.files import read_file_if_readable, strip_checksum, write_checksummed_file
 from volary.operations.chain_checker import CheckerState, Finding
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError
@@ -17,7 +17,6 @@ from volary.trainer.state import ACKNOWLEDGEMENTS_FILE_NAME
 POSITION_SUFFIX = ".audited"
 """Replaces the suffix of the member's configuration file."""
 
-_HASH_LENGTH = 64
 _TAIL_BYTES = 4096
 
 logger = logging.getLogger(__name__)
@@ -50,16 +49,14 @@ class AuditPosition(msgspec.Struct, frozen=True):
 def load_position(path: Path) -> AuditPosition | None:
     if (data := read_file_if_readable(path)) is None:
         return None
-    content, checksum = data[:-_HASH_LENGTH], data[-_HASH_LENGTH:]
-    if checksum != compute_hash(content).encode():
+    if (content := strip_checksum(data)) is None:
         logger.warning("%s is damaged, so the audit starts at version 0", path)
         return None
     return decode_object(content, AuditPosition)
 
 
 def save_position(path: Path, position: AuditPosition) -> None:
-    content = encode_object(position)
-    write_file_atomically(path, content + compute_hash(content).encode())
+    write_checksummed_file(path, encode_object(position))
 
 
 def read_acknowledgements(

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
-from volary.identity.certificates import read_identity
+from volary.aggregator.reports import authenticate_reports
 from volary.identity.signatures import Verifier
 from volary.operations.audit import AuditReport
 from volary.operations.audit_position import read_acknowledgements
@@ -19,7 +19,7 @@ from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement
 from volary.protocol.roster import Role
-from volary.protocol.verification import VERIFIER_ROLES, VerificationReport, describe_alarm, find_unverified_versions
+from volary.protocol.verification import describe_alarm, find_unverified_versions
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, format_ranges, subtract_ranges
 from volary.store.recovery.backup import open_backup, read_description
 from volary.store.recovery.epochs import RosterTree
@@ -61,7 +61,7 @@ def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequenc
         else:
             report.warnings.append(message)
     _check_reports(history, verifier, report)
-    report.verdict = "failed" if report.findings else "incomplete" if report.unverified_ranges else "passed"
+    report.set_verdict()
     return report
 
 
@@ -92,11 +92,7 @@ def _check_completeness(history: History, backed_up_versions: VersionRanges, rep
 
 def _check_reports(history: History, verifier: Verifier, report: AuditReport) -> None:
     reports = []
-    for member_id, signed in history.ledger.verification_reports.items():
-        signer = read_identity(signed.certificate)
-        if signer.member_id != member_id or signer.role not in VERIFIER_ROLES:
-            raise IntegrityError(f"the report of {member_id} is signed by {signer.role} {signer.member_id}")
-        item, _ = verifier.verify(signed, VerificationReport, signer.role)
+    for member_id, item in authenticate_reports(verifier, history.ledger.verification_reports).items():
         if history.hashes.get(item.head_version) == item.head_hash and item.matched:
             reports.append(item)
             report.verified_by[member_id] = item.matched

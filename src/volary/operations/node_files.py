@@ -34,7 +34,7 @@ from volary.identity.pem import (
     load_public_key,
     load_signing_request,
 )
-from volary.identity.roster import parse_url, split_url
+from volary.identity.roster import format_url, parse_url, split_url
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role, Roster
 from volary.storage.config import StorageConfig
@@ -88,7 +88,7 @@ def load_client_config(path: Path) -> ClientConfig:
         host = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(store.listen_host, store.listen_host)
         chain_id = read_initial_roster(store.genesis_directory).chain_id
         return ClientConfig(
-            credentials=store.credentials, replica_urls=(_format_url(host, store.listen_port),), chain_id=chain_id
+            credentials=store.credentials, replica_urls=(format_url(host, store.listen_port),), chain_id=chain_id
         )
     if not node.replica_urls:
         raise InputError(f"{path}: `replica_urls` is missing or empty")
@@ -271,10 +271,6 @@ def _select_client_port(peer_url: str, roster: Roster) -> int:
     return client_ports[own_peer_port]
 
 
-def _format_url(host: str, port: int) -> str:
-    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
-
-
 def _select_listen_host(host: str) -> str:
     """Return a loopback `host` itself, else its family's wildcard address. A DNS name needs both families: ""."""
     try:
@@ -293,7 +289,7 @@ def _create_store_config(
         peer_host, peer_port = parse_url(member.peer_url)
         etcd = EtcdConfig(
             listen_client_url=f"https://127.0.0.1:{_select_client_port(member.peer_url, roster)}",
-            listen_peer_url=_format_url(_select_listen_host(peer_host) or "::", peer_port),
+            listen_peer_url=format_url(_select_listen_host(peer_host) or "::", peer_port),
         )
     return StoreConfig(
         credentials=credentials,

@@ -73,7 +73,7 @@ class VersionCoverage:
         response = await self._client.get_verification_reports()
         polled = await self._client.poll_head()
         self._lost_versions = polled.response.lost_versions
-        for member_id, stored_report in authenticate_reports(self._client.verifier, response).items():
+        for member_id, stored_report in authenticate_reports(self._client.verifier, response.reports).items():
             report = await drop_lost_history(self._client, stored_report, polled)
             manifest = await fetch_encoded_manifest(self._client, report.head_version)
             if compute_hash(manifest) != report.head_hash:

@@ -196,7 +196,7 @@ def _find_trainer_problems(status: Status) -> Iterator[Problem]:
     if (activity := status.activity) is None:
         return
     if count := activity.failing_count:
-        title = f"the work of {_count_trainers(count)} is not merged"
+        title = f"the work of {_format_trainer_count(count)} is not merged"
         names = [f"{name} ({', '.join(reasons)})" for name, reasons in activity.failing_trainers.items()]
         detail = f"all recent work was discarded or rejected at {_format_names(names, count)}"
         yield Problem(ProblemCode.WORK_NOT_MERGED, Severity.WARNING, title, detail)
@@ -205,10 +205,11 @@ def _find_trainer_problems(status: Status) -> Iterator[Problem]:
             f"{name} ({DATA_PROBLEM_DESCRIPTIONS.get(code, code)})" for name, code in activity.data_problems.items()
         ]
         detail = f"the cause is in the log of {_format_names(names, count)}"
-        yield Problem(ProblemCode.DATA_PROBLEM, Severity.WARNING, f"data problem at {_count_trainers(count)}", detail)
+        title = f"data problem at {_format_trainer_count(count)}"
+        yield Problem(ProblemCode.DATA_PROBLEM, Severity.WARNING, title, detail)
 
 
-def _count_trainers(count: int) -> str:
+def _format_trainer_count(count: int) -> str:
     return f"{count:,} {'trainer' if count == 1 else 'trainers'}"
 
 

@@ -11,6 +11,7 @@ import contextlib
 import socket
 from collections.abc import AsyncIterator, Callable
 
+from volary.identity.roster import format_url
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError
 from volary.protocol.monitoring import StorageNodeHealth
@@ -45,8 +46,7 @@ def create_listener(host: str, port: int) -> socket.socket:
 def get_local_url(listener: socket.socket) -> str:
     """The URL in the roster may be that of a NAT, which need not be reachable from the node itself."""
     host, port, *_ = listener.getsockname()
-    host = _LOOPBACK_HOSTS.get(host, host)
-    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+    return format_url(_LOOPBACK_HOSTS.get(host, host), port)
 
 
 def create_channel() -> tuple[socket.socket, socket.socket]:

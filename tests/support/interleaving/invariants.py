@@ -14,10 +14,6 @@ RETAINED_PAYLOAD_VERSIONS = 1
 RETAINED_DELTA_VERSIONS = 1
 
 
-class InvariantError(Exception):
-    """`args[0]` names the invariant."""
-
-
 class InvariantChecker:
     """Records the first violation in `violation`, since the store's code may swallow an exception."""
 

@@ -17,16 +17,14 @@ class Metrics(msgspec.Struct, frozen=True):
     balanced_accuracy: float
     """With scores above 0 predicted as fraud."""
     recall: float
-    """At the fixed false-positive rate."""
+    """At DEFAULT_FALSE_POSITIVE_RATE."""
     pattern_recalls: dict[int, float]
     """`recall` for each fraud pattern of generated data."""
 
 
-def compute_metrics(
-    scores: Floats, dataset: Dataset, false_positive_rate: float = DEFAULT_FALSE_POSITIVE_RATE
-) -> Metrics:
+def compute_metrics(scores: Floats, dataset: Dataset) -> Metrics:
     ranking = rank_scores(scores, dataset.labels)
-    is_detected = scores[dataset.labels] > ranking.find_threshold(false_positive_rate)
+    is_detected = scores[dataset.labels] > ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
     patterns = dataset.patterns[dataset.labels]
     pattern_recalls = {
         int(pattern): float(is_detected[patterns == pattern].mean())

@@ -87,9 +87,7 @@ def classify_columns(path: Path, label_column: str, options: ReadOptions) -> dic
     return {name: classify_type(batch.columns[name].type) for name in names}
 
 
-def infer_schema(
-    paths: Sequence[Path], label_column: str = DEFAULT_LABEL_COLUMN, options: ReadOptions | None = None
-) -> FeatureSchema:
+def infer_schema(paths: Sequence[Path]) -> FeatureSchema:
     """Derive a schema from column names and types: text, integers and booleans are categorical.
 
     Floats, decimals and timestamps are numeric. Card and account identifiers, columns of other types, and columns
@@ -98,7 +96,7 @@ def infer_schema(
     kinds: dict[str, ColumnKind] = {}
     file_counts: Counter[str] = Counter()
     for path in paths:
-        for name, kind in classify_columns(path, label_column, options or ReadOptions()).items():
+        for name, kind in classify_columns(path, DEFAULT_LABEL_COLUMN, ReadOptions()).items():
             key = normalize_column_name(name)
             file_counts[key] += 1
             kinds[key] = (
@@ -119,7 +117,6 @@ def infer_schema(
             numeric_columns=select_columns("number", "timestamp"),
             categorical_columns=select_columns("integer", "text"),
             timestamp_columns=select_columns("timestamp"),
-            label_column=label_column,
         )
         return prepare_new_schema(schema)
     except ValueError as error:

@@ -1,4 +1,4 @@
-"""The reference training loop: work on the newest version, submit, check the version on the holdout."""
+"""The reference training loop: work on the newest version, and submit."""
 
 import logging
 import math
@@ -52,16 +52,10 @@ class Controller(Protocol):
         """Forget every earlier step that is held outside the parameters."""
 
 
-class VersionMonitor(Protocol):
-    def check_version(self, version: int) -> None:
-        """Called while the parameters are exactly `version`."""
-
-
 def run_training(
     trainer: BaseTrainer,
     optimizer: Optimizer,
     schedule: WorkSchedule | None = None,
-    monitor: VersionMonitor | None = None,
     stop: threading.Event | None = None,
     controller: Controller | None = None,
     get_time: Callable[[], float] = time.monotonic,
@@ -96,9 +90,7 @@ def run_training(
                 controller.finish_update()
             if was_paused and is_paused():
                 continue
-            # Only a completed submit leaves exactly a version in the parameters, without local work.
-            if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
-                monitor.check_version(trainer.version)
+            _submit_work(trainer, stop)
         except WaitCancelledError:
             return
         except UnavailableError as error:
@@ -129,13 +121,10 @@ def _run_local_work(
             return
 
 
-def _submit_work(trainer: BaseTrainer, stop: threading.Event) -> bool:
-    """Return whether an update was queued. Idle while the previous one is pending."""
+def _submit_work(trainer: BaseTrainer, stop: threading.Event) -> None:
+    """Idle while the previous update is pending."""
     while not stop.is_set():
         is_deferred = trainer.has_pending_update
-        if trainer.submit() is not None:
-            return True
-        if not is_deferred:
-            break
+        if trainer.submit() is not None or not is_deferred:
+            return
         trainer.wait_for_signal(_STOP_CHECK_SECONDS)
-    return False

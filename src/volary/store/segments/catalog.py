@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import read_file_if_readable, write_file_atomically
+from volary.files import append_checksum, read_file_if_readable, strip_checksum, write_file_atomically
 from volary.protocol.encoding import Count, Hash, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.protocol.roster import Signed
@@ -23,7 +23,6 @@ from volary.protocol.statements import CheckpointStatement
 SEGMENT_VERSION_COUNT = 1024
 """Numbers that a restore has skipped do not count. A segment is archived once as many versions follow it."""
 
-_HASH_LENGTH = 64
 _FILE_NAME = re.compile(r"(\d+)-(\d+)\.([0-9a-f]{64})?\.([0-9a-f]{64})\.segment")
 
 
@@ -81,14 +80,12 @@ class Catalog:
 
 
 def encode_catalog(catalog: Catalog) -> bytes:
-    content = encode_object((catalog.segments, catalog.certificate))
-    return content + compute_hash(content).encode()
+    return append_checksum(encode_object((catalog.segments, catalog.certificate)))
 
 
 def decode_catalog(data: bytes) -> Catalog:
     """Raise IntegrityError. The certificate is not verified."""
-    content, checksum = data[:-_HASH_LENGTH], data[-_HASH_LENGTH:]
-    if checksum != compute_hash(content).encode():
+    if (content := strip_checksum(data)) is None:
         raise IntegrityError("the checkpoint does not match its checksum")
     return Catalog(*decode_object(content, tuple[tuple[Segment, ...], Signed | None]))
 

@@ -22,9 +22,9 @@ _CHART_WIDTH, _CHART_HEIGHT = 60, 8
 _CHART_BLOCKS = " ▁▂▃▄▅▆▇█"
 
 
-def create_console(is_quiet: bool = False) -> Console:
+def create_console() -> Console:
     """Paths and names are printed as text, never as markup."""
-    return Console(markup=False, emoji=False, highlight=False, quiet=is_quiet)
+    return Console(markup=False, emoji=False, highlight=False)
 
 
 async def show_progress(console: Console, monitor: ChainMonitor, duration_seconds: float) -> None:

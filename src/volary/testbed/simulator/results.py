@@ -80,13 +80,11 @@ class SimulationResult(msgspec.Struct, frozen=True):
     def get_honest_trainers(self) -> list[int]:
         return [index for index in range(len(self.update_counts)) if index not in self.attackers]
 
-    def find_time_to_target(
-        self, central_value: float, share: float = TARGET_SHARE_OF_CENTRAL, metric: str = "auprc"
-    ) -> float | None:
-        """Return the time of the checkpoint from which `metric` holds `share` of `central_value`, or None."""
+    def find_time_to_target(self, central_value: float, share: float = TARGET_SHARE_OF_CENTRAL) -> float | None:
+        """Return the time of the checkpoint from which the AUPRC holds `share` of `central_value`, or None."""
         time = None
         for point in reversed(self.curve):
-            if getattr(point, metric) < share * central_value:
+            if point.auprc < share * central_value:
                 break
             time = point.time
         return time
