@@ -9,20 +9,19 @@ Nothing is safe because of this: each process does the TLS handshake and the acc
 import asyncio
 import contextlib
 import socket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 
 from volary.identity.roster import format_url
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.storage import SLICE_PROTOCOL
+from volary.store.api.listener import BACKLOG, BatchAcceptor
 
 MAX_MESSAGE_BYTES = 64 * 1024
 MAX_UNANSWERED_COUNT = 20
 """Of health messages. A count, unlike a timeout, does not advance while both processes are paused."""
 
-_BACKLOG = 4096
-_MAX_ACCEPTS_PER_ITERATION = 64
 _DEFER_SECONDS = 10
 """The kernel reports a connection once its first bytes have arrived, or after this long."""
 _PEEK_SIZE = 2048
@@ -30,16 +29,24 @@ _CHANNEL_BUFFER_BYTES = 4 * 2**20
 _LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
-def create_listener(host: str, port: int) -> socket.socket:
+@contextlib.contextmanager
+def open_listeners(host: str, port: int) -> Iterator[list[socket.socket]]:
+    """An empty `host` means every IPv4 and IPv6 address.
+
+    A dual-stack socket would report IPv4 peers as IPv6 addresses of one /64 network, which share a connection limit.
+    """
+    hosts = [host] if host else ["0.0.0.0", "::"] if socket.has_dualstack_ipv6() else ["0.0.0.0"]
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(_create_listener(item, port)) for item in hosts]
+
+
+def _create_listener(host: str, port: int) -> socket.socket:
     try:
-        family, *_, address = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)[
-            0
-        ]
-        listener = socket.create_server(address, family=family, backlog=_BACKLOG)
+        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        listener = socket.create_server(address, family=family, backlog=BACKLOG)
     except (OSError, UnicodeError) as error:
         raise InputError(f"cannot listen on {host}:{port}: {error}") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFER_SECONDS)
-    listener.setblocking(False)
     return listener
 
 
@@ -81,11 +88,11 @@ class GatewayMonitor:
 
 @contextlib.asynccontextmanager
 async def dispatch_connections(
-    listener: socket.socket, channel: socket.socket, create_protocol: Callable[[], asyncio.BaseProtocol]
+    listeners: Iterable[socket.socket], channel: socket.socket, create_protocol: Callable[[], asyncio.BaseProtocol]
 ) -> AsyncIterator[None]:
     """For the main process. A connection for which the channel has no room is closed."""
 
-    def accept_connection() -> socket.socket | None:
+    def accept_connection(listener: socket.socket) -> socket.socket | None:
         connection, _ = listener.accept()
         with contextlib.suppress(OSError):
             if SLICE_PROTOCOL.encode() in connection.recv(_PEEK_SIZE, socket.MSG_PEEK | socket.MSG_DONTWAIT):
@@ -94,7 +101,7 @@ async def dispatch_connections(
             socket.send_fds(channel, [b"\0"], [connection.fileno()])
         return None
 
-    async with _open_connections(listener, accept_connection, create_protocol):
+    async with _open_connections(listeners, accept_connection, create_protocol):
         yield
 
 
@@ -106,41 +113,26 @@ async def receive_connections(
 ) -> AsyncIterator[None]:
     """For the gateway."""
 
-    def receive_message() -> socket.socket | None:
-        data, descriptors, *_ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 1)
+    def receive_message(source: socket.socket) -> socket.socket | None:
+        data, descriptors, *_ = socket.recv_fds(source, MAX_MESSAGE_BYTES, 1)
         if len(data) > 1:
             on_health(decode_object(data, StorageNodeHealth))
-            channel.send(b"\0")
+            source.send(b"\0")
         return socket.socket(fileno=descriptors[0]) if descriptors else None
 
-    channel.setblocking(False)
-    async with _open_connections(channel, receive_message, create_protocol):
+    async with _open_connections([channel], receive_message, create_protocol):
         yield
 
 
 @contextlib.asynccontextmanager
 async def _open_connections(
-    source: socket.socket,
-    take_connection: Callable[[], socket.socket | None],
+    sources: Iterable[socket.socket],
+    take_connection: Callable[[socket.socket], socket.socket | None],
     create_protocol: Callable[[], asyncio.BaseProtocol],
 ) -> AsyncIterator[None]:
-    """`take_connection` is called while `source` is readable, until it raises BlockingIOError."""
-    loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
-
-    async def open_transport(connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(create_protocol, connection)
-
-    def take_batch() -> None:
-        with contextlib.suppress(OSError):
-            for _ in range(_MAX_ACCEPTS_PER_ITERATION):
-                if connection := take_connection():
-                    tasks.add(task := asyncio.create_task(open_transport(connection)))
-                    task.add_done_callback(tasks.discard)
-
-    loop.add_reader(source.fileno(), take_batch)
-    try:
+    acceptor = BatchAcceptor(create_protocol)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(acceptor.wait_for_transports)
+        for source in sources:
+            stack.enter_context(acceptor.watch_socket(source, take_connection))
         yield
-    finally:
-        loop.remove_reader(source.fileno())
-        await asyncio.gather(asyncio.sleep(0), *tasks)

@@ -18,7 +18,7 @@ from volary.protocol.monitoring import StorageNodeHealth
 from volary.storage.api import SliceApi
 from volary.storage.config import StorageConfig
 from volary.storage.copies import SliceCopies
-from volary.storage.dispatch import GatewayMonitor, create_channel, create_listener, dispatch_connections, get_local_url
+from volary.storage.dispatch import GatewayMonitor, create_channel, dispatch_connections, get_local_url, open_listeners
 from volary.storage.follower import FOLLOW_INTERVAL, StoreFollower, open_follower
 from volary.storage.gateway import GatewaySettings, run_gateway_process
 from volary.storage.slice_log import SCRUB_INTERVAL, SliceLog
@@ -83,14 +83,14 @@ async def run_storage_node(
         channel, gateway_channel = map(stack.enter_context, create_channel())
         node = StorageNode(follower, channel)
         stack.push_async_callback(node.close)
-        listener = stack.enter_context(create_listener(config.listen_host, config.listen_port))
+        listeners = stack.enter_context(open_listeners(config.listen_host, config.listen_port))
         refusals = Counter("volary_slice_refusals", "The callers log them.", ["reason"], registry=None)
-        accept = functools.partial(dispatch_connections, listener, channel)
+        accept = functools.partial(dispatch_connections, listeners, channel)
         await stack.enter_async_context(follower.serve_routes(node.api.list_routes(), refusals, accept))
         logger.info("serving", extra={"update_count": len(node.log)})
         on_start(node)
         await run_until_error(
-            run_gateway(GatewaySettings(config, get_local_url(listener), node.get_health()), gateway_channel),
+            run_gateway(GatewaySettings(config, get_local_url(listeners[0]), node.get_health()), gateway_channel),
             run_periodically(follower.follow_store, FOLLOW_INTERVAL),
             run_periodically(node.maintain_resources, _MAINTENANCE_INTERVAL),
             run_periodically(node.log.scrub_records, SCRUB_INTERVAL),

@@ -7,40 +7,61 @@ import asyncio
 import contextlib
 import os
 import socket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 
 from volary.protocol.errors import InputError
 
-_BACKLOG = 4096
+BACKLOG = 4096
 _MAX_ACCEPTS_PER_ITERATION = 64
+
+
+class BatchAcceptor:
+    def __init__(self, create_protocol: Callable[[], asyncio.BaseProtocol]) -> None:
+        self._create_protocol = create_protocol
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    @contextlib.contextmanager
+    def watch_socket(
+        self, source: socket.socket, take_connection: Callable[[socket.socket], socket.socket | None]
+    ) -> Iterator[None]:
+        """`take_connection(source)` is called while `source` is readable, until it raises BlockingIOError."""
+
+        def take_batch() -> None:
+            with contextlib.suppress(OSError):
+                for _ in range(_MAX_ACCEPTS_PER_ITERATION):
+                    if connection := take_connection(source):
+                        self._tasks.add(task := asyncio.create_task(self._open_transport(connection)))
+                        task.add_done_callback(self._tasks.discard)
+
+        loop = asyncio.get_running_loop()
+        source.setblocking(False)
+        loop.add_reader(source.fileno(), take_batch)
+        try:
+            yield
+        finally:
+            loop.remove_reader(source.fileno())
+
+    async def wait_for_transports(self) -> None:
+        await asyncio.gather(asyncio.sleep(0), *self._tasks)
+
+    async def _open_transport(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await asyncio.get_running_loop().connect_accepted_socket(self._create_protocol, connection)
 
 
 @contextlib.asynccontextmanager
 async def accept_connections(
     create_protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int
 ) -> AsyncIterator[None]:
-    loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
-
-    async def open_transport(connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(create_protocol, connection)
-
-    def accept_batch(listener: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            for _ in range(_MAX_ACCEPTS_PER_ITERATION):
-                tasks.add(task := asyncio.create_task(open_transport(listener.accept()[0])))
-                task.add_done_callback(tasks.discard)
-
+    acceptor = BatchAcceptor(create_protocol)
     try:
-        server = await loop.create_server(create_protocol, host, port, backlog=_BACKLOG)
+        server = await asyncio.get_running_loop().create_server(create_protocol, host, port, backlog=BACKLOG)
     except (OSError, UnicodeError) as error:
         raise InputError(f"cannot listen on {host}:{port}: {error}") from error
     async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback(lambda: asyncio.gather(asyncio.sleep(0), *tasks))
+        stack.push_async_callback(acceptor.wait_for_transports)
         stack.callback(server.close)
         for server_socket in server.sockets:
             listener = stack.enter_context(socket.socket(fileno=os.dup(server_socket.fileno())))
-            listener.setblocking(False)
-            loop.add_reader(listener.fileno(), accept_batch, listener)
-            stack.callback(loop.remove_reader, listener.fileno())
+            stack.enter_context(acceptor.watch_socket(listener, lambda source: source.accept()[0]))
         yield
