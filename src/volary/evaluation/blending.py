@@ -41,14 +41,19 @@ class LinearScore(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Blend(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The logarithm of the sum of two odds, relative to the bank's. Component 0 is the shared version."""
+    """The logarithm of a sum of odds, relative to the bank's. Component 0 is the shared version."""
 
     fitted: LinearScore
-    shared: LinearScore
+    shared: tuple[LinearScore, ...]
+    """Each has one weight. The first reads component 0, and the others read `variant_scores`."""
 
-    def compute_scores(self, component_scores: Sequence[FloatArray]) -> FloatArray:
-        parts = self.fitted.compute_scores(component_scores), self.shared.compute_scores(component_scores[:1])
-        return np.asarray(np.logaddexp(*parts), np.float32)
+    def compute_scores(
+        self, component_scores: Sequence[FloatArray], variant_scores: Sequence[FloatArray] = ()
+    ) -> FloatArray:
+        scores = self.fitted.compute_scores(component_scores)
+        for term, term_scores in zip(self.shared, [component_scores[0], *variant_scores], strict=False):
+            scores = np.logaddexp(scores, term.compute_scores([term_scores]))
+        return scores.astype(np.float32)
 
 
 def check_class_counts(labels: NDArray[np.bool_], description: str) -> None:
@@ -65,18 +70,25 @@ def estimate_auprc_error(labels: NDArray[np.bool_]) -> float:
     return _SAMPLING_MARGIN / math.sqrt(labels.sum())
 
 
-def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_], legitimate_weight: float) -> Blend:
-    """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records."""
-    if not all(np.isfinite(scores).all() for scores in component_scores):
+def fit_blend(
+    component_scores: Sequence[FloatArray],
+    labels: NDArray[np.bool_],
+    legitimate_weight: float,
+    variant_scores: Sequence[FloatArray] = (),
+) -> Blend:
+    """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records.
+
+    `variant_scores` are those of variants of the shared version. The shared odds are the mean of its odds and theirs.
+    """
+    if not all(np.isfinite(scores).all() for scores in (*component_scores, *variant_scores)):
         raise InputError("the model gives scores that are not finite")
 
     def measure_auprc(scores: FloatArray) -> float:
         return rank_scores(scores, labels).compute_auprc(legitimate_weight)
 
     weights = np.where(labels, 1.0, legitimate_weight)
-    (slope,), bias = msgspec.structs.astuple(_fit_logistic(component_scores[:1], labels, weights, [0.0], 1.0))
-    if slope <= 0:
-        slope = bias = 0.0
+    terms = [_calibrate_scores(scores, labels, weights) for scores in (component_scores[0], *variant_scores)]
+    (slope,) = terms[0].weights
     prior_weights = [slope] + [0.0] * (len(component_scores) - 1)
     fitted = _fit_logistic(component_scores, labels, weights, prior_weights, _RIDGE_WEIGHT)
     fitted_auprc = measure_auprc(fitted.compute_scores(component_scores).astype(np.float32))
@@ -85,13 +97,19 @@ def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_],
     max_cost = MAX_SHARED_ODDS_COST + estimate_auprc_error(labels) * min(1, shared_auprc / fitted_auprc)
     for factor in _SHARED_ODDS_FACTORS:
         offset = -math.log1p(factor)
-        shared = LinearScore((slope,), bias + offset + math.log(factor))
+        shared = tuple(LinearScore(term.weights, term.bias + offset + math.log(factor / len(terms))) for term in terms)
         blend = Blend(LinearScore(fitted.weights, fitted.bias + offset), shared)
-        if measure_auprc(blend.compute_scores(component_scores)) >= fitted_auprc - max_cost:
+        if (auprc := measure_auprc(blend.compute_scores(component_scores, variant_scores))) >= fitted_auprc - max_cost:
             break
-    if slope > 0 and measure_auprc(blend.compute_scores(component_scores)) < shared_auprc:
-        return Blend(LinearScore(tuple(prior_weights), bias - math.log(2)), LinearScore((slope,), bias - math.log(2)))
+    if slope > 0 and auprc < shared_auprc:
+        return Blend(LinearScore(tuple(prior_weights), terms[0].bias), ())
     return blend
+
+
+def _calibrate_scores(scores: FloatArray, labels: NDArray[np.bool_], record_weights: Float64Array) -> LinearScore:
+    """Scores that do not rise with the odds of fraud give the constant 0."""
+    term = _fit_logistic([scores], labels, record_weights, [0.0], 1.0)
+    return term if term.weights[0] > 0 else LinearScore((0.0,), 0.0)
 
 
 def _fit_logistic(

@@ -11,7 +11,7 @@ from volary.codec.layout import FloatArray
 from volary.evaluation.blending import fit_blend
 from volary.fraud.adaptation.boosting import train_trees
 from volary.fraud.adaptation.records import BankRecords
-from volary.fraud.model.adapted import COMPONENT_NAMES, AdaptedModel
+from volary.fraud.model.adapted import COMPONENT_NAMES, AdaptedModel, create_variants
 from volary.fraud.model.files import load_scoring_model
 from volary.fraud.model.network import FraudModel
 from volary.fraud.model.trained_frauds import compute_fraud_fingerprints
@@ -31,7 +31,8 @@ _ITERATES_PER_STAGE = 8
 def adapt_model(shared: FraudModel, trees: TreeModel, records: BankRecords, rng: np.random.Generator) -> AdaptedModel:
     fine_tuned = _fine_tune_model(shared, records, rng)
     scores = [records.score_validation(model.compute_scores) for model in (shared, fine_tuned, trees)]
-    blend = fit_blend(scores, records.validation.labels, records.legitimate_weight)
+    variant_scores = [records.score_validation(variant.compute_scores) for variant in create_variants(shared)]
+    blend = fit_blend(scores, records.validation.labels, records.legitimate_weight, variant_scores)
     return AdaptedModel(shared, fine_tuned, trees, blend, np.sort(compute_fraud_fingerprints(records.training)))
 
 
@@ -68,8 +69,11 @@ def _score_parts(model: FraudModel | AdaptedModel, records: BankRecords) -> dict
     if not isinstance(model, AdaptedModel):
         return dict.fromkeys(("shared", "fitted", "adapted"), records.score_validation(model.compute_scores))
     scores = [records.score_validation(component.compute_scores) for component in model.components]
-    blends = model.blend.fitted.compute_scores(scores).astype(np.float32), model.blend.compute_scores(scores)
-    return dict(zip((*COMPONENT_NAMES, "fitted", "adapted"), (*scores, *blends), strict=True))
+    variant_scores = [records.score_validation(variant.compute_scores) for variant in model.variants]
+    return dict(zip(COMPONENT_NAMES, scores, strict=True)) | {
+        "fitted": model.blend.fitted.compute_scores(scores).astype(np.float32),
+        "adapted": model.blend.compute_scores(scores, variant_scores),
+    }
 
 
 def select_fine_tuned(

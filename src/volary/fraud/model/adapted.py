@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
+from functools import cached_property
 from typing import Any, Literal
 
 import msgspec
@@ -28,8 +29,21 @@ class AdaptationMetadata(msgspec.Struct, frozen=True, kw_only=True, forbid_unkno
     blend: Blend
 
     def __post_init__(self) -> None:
-        if (len(self.blend.fitted.weights), len(self.blend.shared.weights)) != (len(COMPONENT_NAMES), 1):
-            raise ValueError(f"expected {len(COMPONENT_NAMES)} `fitted` weights and one `shared` weight")
+        shared_counts = [len(term.weights) for term in self.blend.shared]
+        if len(self.blend.fitted.weights) != len(COMPONENT_NAMES) or shared_counts not in ([], [1], [1, 1]):
+            raise ValueError(f"expected {len(COMPONENT_NAMES)} `fitted` weights and up to two `shared` terms of one")
+
+
+def create_variants(shared: FraudModel) -> list[FraudModel]:
+    """Return `shared` with every category hidden, if it has both kinds of columns.
+
+    A version ties a new pattern in the numbers to the categories of the banks that labelled it (journal/adaptation.md).
+    """
+    specification = shared.specification
+    if not (specification.schema.numeric_columns and specification.schema.categorical_columns):
+        return []
+    flat = np.concatenate([np.zeros(specification.embedding_width, np.float32), shared.dense])
+    return [FraudModel(msgspec.structs.replace(specification, embedding_row_count=1), flat)]
 
 
 @dataclass(frozen=True)
@@ -51,6 +65,10 @@ class AdaptedModel:
     def components(self) -> tuple[FraudModel | TreeModel, ...]:
         return self.shared, self.fine_tuned, self.trees
 
+    @cached_property
+    def variants(self) -> list[FraudModel]:
+        return create_variants(self.shared)
+
     @property
     def tensors(self) -> dict[str, NDArray[Any]]:
         return {
@@ -60,7 +78,10 @@ class AdaptedModel:
         } | {_TRAINED_FRAUDS_TENSOR: self.trained_frauds}
 
     def compute_scores(self, dataset: Dataset) -> Floats:
-        return self.blend.compute_scores([component.compute_scores(dataset) for component in self.components])
+        return self.blend.compute_scores(
+            [component.compute_scores(dataset) for component in self.components],
+            [variant.compute_scores(dataset) for variant in self.variants],
+        )
 
     def encode_adaptation(self) -> str:
         return msgspec.json.encode(AdaptationMetadata(blend=self.blend)).decode()

@@ -188,14 +188,16 @@ def _add_adapted_scores(graph: _Graph, model: AdaptedModel, inputs: _Inputs) -> 
     components = [_add_network_scores(graph, network, inputs) for network in (model.shared, model.fine_tuned)]
     components.append(_add_tree_scores(graph, model.trees, inputs))
 
-    def add_linear_score(score: LinearScore) -> str:
-        columns = node("Concat", *components[: len(score.weights)], axis=1)
+    def add_linear_score(score: LinearScore, columns: str) -> str:
         return node("Gemm", columns, constant(np.array(score.weights)[:, None]), constant([score.bias]))
 
-    fitted, shared = add_linear_score(model.blend.fitted), add_linear_score(model.blend.shared)
-    return node(
-        "Add", node("Max", fitted, shared), node("Softplus", node("Neg", node("Abs", node("Sub", fitted, shared))))
-    )
+    scores = add_linear_score(model.blend.fitted, node("Concat", *components, axis=1))
+    for term, network in zip(model.blend.shared, [model.shared, *model.variants], strict=False):
+        column = components[0] if network is model.shared else _add_network_scores(graph, network, inputs)
+        shared = add_linear_score(term, column)
+        distances = node("Abs", node("Sub", scores, shared))
+        scores = node("Add", node("Max", scores, shared), node("Softplus", node("Neg", distances)))
+    return scores
 
 
 def _add_probabilities(graph: _Graph, scores: str, calibration: Calibration) -> str:
