@@ -4,10 +4,12 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from tests.fraud.test_adaptation import SCHEMA, write_records
+from tests.fraud.test_adaptation import SCHEMA, generate_columns, write_records
 from tests.support.restore import create_backup, lose_disks, restore_store
 from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
@@ -64,6 +66,17 @@ def test_only_a_better_model_is_promoted(cluster, run_volary, follow_once):
     authority = cluster.consortium.credentials[cluster.admin_id].authority_certificate
     origins = [json.loads(run_volary(f"verify {path} --authority {authority} --json")) for path in history]
     assert [(origin["version"], origin["is_adapted"]) for origin in origins] == [(2, True), (3, True)]
+
+
+@pytest.mark.parametrize(("change", "expected"), [(np.logical_not, "1 means fraud"), (np.flip, "better than chance")])
+def test_inverted_or_misaligned_labels_leave_the_deployed_model_unchanged(cluster, follow_once, change, expected):
+    assert follow_once() == "promoted"
+    content, columns = Path("deployed").read_bytes(), generate_columns(1, ["common"], 8000)
+    pq.write_table(pa.table(columns | {"is_fraud": change(columns["is_fraud"])}), "records/first.parquet")
+    cluster.call(cluster.commit_versions(1))
+    with pytest.raises(InputError, match=expected):
+        follow_once()
+    assert Path("deployed").read_bytes() == content
 
 
 @pytest.mark.parametrize("clean_status_count", [0, 1])

@@ -24,6 +24,11 @@ MIN_CLASS_COUNT = 5
 MAX_SHARED_ODDS_COST = 0.01
 """Of AUPRC."""
 
+_MAX_FRAUD_SHARE = 2 / 3
+"""Above that of a balanced sample."""
+_MIN_LIKELIHOOD_GAIN = 10.0
+_MIN_GAIN_PER_FRAUD = 0.2
+"""The fitted part must raise the log-likelihood by the lower of these. On unrelated labels, it gains about 2."""
 _RIDGE_WEIGHT = 5.0
 """Draws the blend towards the shared version. It equals the evidence of a few frauds."""
 _SHARED_ODDS_FACTORS = (*(2.0**-exponent for exponent in range(9)), 1e-30)
@@ -91,7 +96,8 @@ def fit_blend(
     (slope,) = terms[0].weights
     prior_weights = [slope] + [0.0] * (len(component_scores) - 1)
     fitted = _fit_logistic(component_scores, labels, weights, prior_weights, _RIDGE_WEIGHT)
-    fitted_auprc = measure_auprc(fitted.compute_scores(component_scores).astype(np.float32))
+    _check_labels(fitted_scores := fitted.compute_scores(component_scores), labels, weights)
+    fitted_auprc = measure_auprc(fitted_scores.astype(np.float32))
     shared_auprc = measure_auprc(component_scores[0])
     # An untrained version has no foreign pattern to keep, so the margin shrinks with its AUPRC.
     max_cost = MAX_SHARED_ODDS_COST + estimate_auprc_error(labels) * min(1, shared_auprc / fitted_auprc)
@@ -104,6 +110,24 @@ def fit_blend(
     if slope > 0 and auprc < shared_auprc:
         return Blend(LinearScore(tuple(prior_weights), terms[0].bias), ())
     return blend
+
+
+def _check_labels(fitted_scores: Float64Array, labels: NDArray[np.bool_], record_weights: Float64Array) -> None:
+    """A model of inverted or misaligned labels is useless, but would beat a deployed one on those labels."""
+    if (fraud_share := float(np.average(labels, weights=record_weights))) > _MAX_FRAUD_SHARE:
+        raise InputError(f"{fraud_share:.0%} of the held-out records are labelled fraud; check that 1 means fraud")
+    base_logits = np.full(len(labels), math.log(fraud_share / (1 - fraud_share)))
+    gain = _compute_log_loss(base_logits, labels, record_weights)
+    gain -= _compute_log_loss(base_logits + fitted_scores, labels, record_weights)
+    if gain < min(_MIN_LIKELIHOOD_GAIN, _MIN_GAIN_PER_FRAUD * labels.sum()):
+        raise InputError(
+            f"no model predicts the {labels.sum()} held-out frauds better than chance; check that each label belongs to"
+            " its record, or add records"
+        )
+
+
+def _compute_log_loss(logits: Float64Array, labels: NDArray[np.bool_], record_weights: Float64Array) -> float:
+    return float(record_weights @ (np.logaddexp(0, logits) - labels * logits))
 
 
 def _calibrate_scores(scores: FloatArray, labels: NDArray[np.bool_], record_weights: Float64Array) -> LinearScore:
@@ -128,10 +152,8 @@ def _fit_logistic(
     ridge = np.array([ridge_weight] * len(prior_weights) + [1e-6])
 
     def compute_loss(coefficients: Float64Array) -> float:
-        logits = coefficients @ features + base_log_odds
-        return float(
-            record_weights @ (np.logaddexp(0, logits) - labels * logits) + ridge @ (coefficients - prior) ** 2 / 2
-        )
+        penalty = float(ridge @ (coefficients - prior) ** 2 / 2)
+        return _compute_log_loss(coefficients @ features + base_log_odds, labels, record_weights) + penalty
 
     coefficients = np.zeros(len(prior))
     for _ in range(_NEWTON_STEP_COUNT):
