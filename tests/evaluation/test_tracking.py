@@ -3,6 +3,7 @@ import pytest
 
 from tests.support.evaluation import Combiner
 from volary.evaluation.combination import RobustMean, average_without_outliers, compute_weights
+from volary.evaluation.rollbacks import apply_rollbacks
 from volary.evaluation.state import EvaluationState
 from volary.evaluation.tracking import apply_reports, has_quorum
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
@@ -76,6 +77,38 @@ def test_fall_raises_an_alarm_although_liars_conceal_it_and_recovery_ends_it():
     assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.REGRESSION]
     assert consortium.evaluate_versions(0.29, 200, lie=(1.0, 0.0)).best.version == best
     assert not consortium.evaluate_versions(0.63, 3).active_alarms
+
+
+def evaluate_slow_fall(consortium, fall):
+    """Lower the AUPRC from 0.6 by a twentieth of a point per evaluation, then keep it for 40 evaluations."""
+    for auprc in np.arange(0.6, 0.6 - fall, -0.0005):
+        consortium.evaluate_versions(auprc)
+    return consortium.evaluate_versions(0.6 - fall, 40)
+
+
+def test_slow_fall_of_two_points_raises_no_alarm_and_gives_no_best_version():
+    consortium = Consortium()
+    status = evaluate_slow_fall(consortium, 0.02)
+    assert not status.alarms and status.best.version < 10
+
+
+def test_slow_fall_of_four_points_raises_an_alarm_that_lasts():
+    assert evaluate_slow_fall(Consortium(), 0.04).active_alarms
+
+
+@pytest.mark.parametrize("slow_fall", [0, 0.01])
+def test_sudden_fall_of_two_points_raises_an_alarm_that_lasts(slow_fall):
+    consortium = Consortium()
+    assert not evaluate_slow_fall(consortium, slow_fall).alarms
+    assert consortium.evaluate_versions(0.58 - slow_fall, 4).active_alarms
+    assert consortium.evaluate_versions(0.58 - slow_fall, 100).active_alarms
+
+
+def test_rollback_to_the_best_version_resets_the_drift():
+    consortium = Consortium()
+    best = evaluate_slow_fall(consortium, 0.02).best
+    consortium.state = apply_rollbacks(consortium.state, {consortium.state.version + 1: best.version})
+    assert consortium.evaluate_versions(0.58, 4).active_alarms
 
 
 @pytest.mark.parametrize("false_gain", [0.0, 0.05, 0.4])

@@ -62,3 +62,12 @@ def test_health_warns_while_versions_are_not_compared_with_the_best(cluster, run
     assert "not compared with the best" in run_volary("status observer.toml")
     cluster.call(evaluate_next_version(cluster, 0.3, earlier_auprcs=((1, 0.3),)))
     assert "not compared with the best" not in run_volary("status observer.toml")
+
+
+def test_slow_fall_is_a_health_warning_and_no_alarm(cluster, run_volary):
+    for auprc in [0.8] + [0.788] * 7:
+        cluster.call(evaluate_next_version(cluster, auprc))
+    assert "below version 1" not in run_volary("status observer.toml")
+    for _ in range(4):
+        status = cluster.call(evaluate_next_version(cluster, 0.78))
+    assert not status.alarms and "1.6 points of AUPRC below version 1" in run_volary("status observer.toml")

@@ -59,6 +59,6 @@ def _end_cured_alarms(state: EvaluationState, rollback_version: int, restored_ve
 def _remove_versions(state: EvaluationState, undone_versions: range) -> EvaluationState:
     candidates = tuple(item for item in state.candidates if item.version not in undone_versions)
     versions = tuple(item for item in state.versions if item.version not in undone_versions) or candidates
-    return replace(
-        state, version=max(state.version, undone_versions.stop - 1), versions=versions, candidates=candidates
-    )
+    if state.version < undone_versions.stop:
+        state = replace(state, version=undone_versions.stop - 1, drift=0.0)
+    return replace(state, versions=versions, candidates=candidates)

@@ -22,6 +22,8 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     """The best version comes last, after those that would replace it. Each as last measured. Retention keeps all."""
     unconfirmed_fall: float = 0.0
     """How far the best version can be below an earlier one, if the f most favourable reports were always false."""
+    drift: float = 0.0
+    """The moving average of the falls from the best version that were no regression."""
     alarms: tuple[Alarm, ...] = ()
     recent_times: tuple[tuple[int, float], ...] = ()
     minority_versions: tuple[int, ...] = ()

@@ -5,6 +5,8 @@ Invariants:
   within its margin.
 - The best version and the regression alarm depend only on pairs: one trainer's AUPRC on this version and on the best
   version, on the same holdout. Without a quorum of pairs neither changes, so new holdouts cannot affect them.
+- A regression is a fall from the recent versions' level. That level is at most MAX_DRIFT below the best version, and
+  does not move while a regression is suspected.
 - The state holds nothing about a trainer, so its size does not depend on the roster.
 
 journal/federated-evaluation.md has the measurements behind the constants.
@@ -28,6 +30,8 @@ MIN_FRAUD_COUNT = 100
 """In all holdouts together. With a few dozen, the figure can be 20 points off."""
 MIN_ALARM_FALL = 0.015
 """Clipping removes about a fifth of a fall, so this is a true fall of about 0.02."""
+MAX_DRIFT = 0.015
+"""Honest versions settle below the best one, which is the luckiest of many, and overfit slowly."""
 MIN_ALARM_TRIGGER_LOSS = 0.2
 ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
@@ -38,6 +42,8 @@ _SAMPLING_MARGIN = 0.45
 """Divided by the square root of a fraud count: nearly three standard errors of a change of AUPRC."""
 _CONFIRMED_FALL_SHARE = 0.25
 """Of the alarm's threshold. This much of the fall must remain without the f least favourable reports."""
+_DRIFT_RATE = 1 / 8
+"""Of the moving average, per evaluation."""
 _MIN_LOCAL_FALL = 0.1
 _LOCAL_SAMPLING_MARGIN = 1.0
 _PROBATION_COUNT = 8
@@ -84,17 +90,19 @@ def apply_reports(
     if not state.candidates:
         is_regression, unconfirmed_fall = False, 0.0
     elif has_quorum(best_reports, max_byzantine_count):
-        change = _measure_change(
-            [(reports[key], item.auprc) for key, item in best_reports.items()], max_byzantine_count
-        )
+        pairs = [(reports[key], item.auprc) for key, item in best_reports.items()]
+        change = _measure_change(pairs, max_byzantine_count, state.drift)
         best = _measure_quality(best_reports.values(), max_byzantine_count, time)
         quality = replace(quality, baseline_version=best.version, change=change.value, pair_count=len(best_reports))
         state, is_regression = replace(state, candidates=(*state.candidates[:-1], best)), change.is_regression
+        if not is_regression and not state.suspect_counts.get(AlarmKind.REGRESSION):
+            drift = state.drift + _DRIFT_RATE * (-change.value - state.drift)
+            state = replace(state, drift=min(max(drift, 0.0), MAX_DRIFT))
         if change.value > 0 or change.confirmed_value > 0:
             unconfirmed_fall = max(0.0, state.unconfirmed_fall - change.confirmed_value)
     state = _update_alarm(state, AlarmKind.REGRESSION, is_regression, time)
     if unconfirmed_fall < MAX_UNCONFIRMED_FALL and is_retained and not any(state.suspect_counts.values()):
-        state = replace(state, candidates=(*state.candidates, quality), unconfirmed_fall=unconfirmed_fall)
+        state = replace(state, candidates=(*state.candidates, quality), unconfirmed_fall=unconfirmed_fall, drift=0.0)
     return _prune_candidates(_append_figure(state, quality))
 
 
@@ -124,7 +132,9 @@ def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count:
     )
 
 
-def _measure_change(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> _Change:
+def _measure_change(
+    pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int, drift: float
+) -> _Change:
     """Liars bias the mean without outliers less. If nobody lies, the outliers may be the only banks that changed.
 
     A regression is a fall of either mean, or of more than f trainers by so much that the means would clip it.
@@ -136,13 +146,13 @@ def _measure_change(pairs: Collection[tuple[EvaluationReport, float]], max_byzan
     return _Change(
         round(inlier_mean.value, 4),
         max(inlier_mean.compute_lower_bound(), mean.compute_lower_bound(), mean.compute_unclipped_lower_bound()),
-        _has_mean_fallen(inlier_mean) or _has_mean_fallen(mean) or has_local_falls,
+        _has_mean_fallen(inlier_mean, drift) or _has_mean_fallen(mean, drift) or has_local_falls,
     )
 
 
-def _has_mean_fallen(change: RobustMean) -> bool:
+def _has_mean_fallen(change: RobustMean, drift: float) -> bool:
     min_fall = max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
-    return change.value <= -min_fall and change.is_confirmed_below(-_CONFIRMED_FALL_SHARE * min_fall)
+    return change.value <= -drift - min_fall and change.is_confirmed_below(-drift - _CONFIRMED_FALL_SHARE * min_fall)
 
 
 def _append_figure(state: EvaluationState, quality: VersionQuality) -> EvaluationState:

@@ -36,7 +36,7 @@ from volary.operations.certified_exports import export_certified_version, load_e
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
-from volary.protocol.evaluation import EvaluationStatus
+from volary.protocol.evaluation import MAX_CANDIDATE_FALL, EvaluationStatus
 
 logger = logging.getLogger(__name__)
 
@@ -45,8 +45,6 @@ T = TypeVar("T")
 LOSS_KEY = "accumulated_loss"
 """In the deployed file's metadata: how far its fitted part's AUPRC is below the highest of the earlier promotions."""
 
-_MAX_CONSORTIUM_LOSS = 0.01
-"""Of AUPRC, from the best version to a candidate."""
 _MIN_TIE_MARGIN = 0.005
 """Two fine-tunings differ this much on any holdout."""
 _MAX_STEP_LOSSES = {"adapted": MAX_SHARED_ODDS_COST, "shared": 0.05}
@@ -78,7 +76,7 @@ def select_candidate(best_version: int, evaluation: EvaluationStatus, oldest_ver
         quality.version
         for quality in evaluation.versions[: 1 - ALARM_EVALUATION_COUNT]
         if quality.baseline_version == best_version and quality.version >= min_version
-        if quality.change is not None and quality.change > -_MAX_CONSORTIUM_LOSS
+        if quality.change is not None and quality.change > -MAX_CANDIDATE_FALL
     ]
     return max([best_version, *versions])
 

@@ -12,6 +12,8 @@ HoldoutSplit: TypeAlias = Literal["time", "random"]
 """`time`: the held-out records are later than the training records."""
 
 MAX_EARLIER_VERSION_COUNT = 3
+MAX_CANDIDATE_FALL = 0.01
+"""Of AUPRC. `volary follow` deploys only versions whose fall from the best version is smaller."""
 
 
 class AlarmKind(StrEnum):

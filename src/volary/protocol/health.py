@@ -1,11 +1,12 @@
 """Derives the overall health from a status. `volary status`, the dashboard and the metrics all show this result."""
 
 import itertools
+import statistics
 import time
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 
-from volary.protocol.evaluation import AlarmKind
+from volary.protocol.evaluation import MAX_CANDIDATE_FALL, AlarmKind
 from volary.protocol.messages import Status
 from volary.protocol.monitoring import Health, Problem, ProblemCode, Severity
 from volary.protocol.placement import COPY_COUNT
@@ -23,6 +24,7 @@ _EVALUATION_GAP_FACTOR = 4
 """Times the longest of the recent gaps, since trainers with a large holdout evaluate less often."""
 _EVALUATION_GAP_COUNT = 8
 _UNCOMPARED_VERSION_COUNT = 2
+_DRIFTED_VERSION_COUNT = 8
 _MAX_NAME_COUNT = 24
 _OUTAGE_TITLES = {
     "recovery": "the store is halted",
@@ -58,6 +60,7 @@ def assess_health(status: Status) -> Health:
             *_find_overdue_versions(status),
             *_find_evaluation_gap(status),
             *_find_missing_comparisons(status),
+            *_find_drift(status),
         ]
     problems += _find_expiring_certificates(status)
     if problems:
@@ -135,6 +138,18 @@ def _find_missing_comparisons(status: Status) -> Iterator[Problem]:
         title = "new versions are not compared with the best one"
         detail = f"too few trainers hold version {best.version}; until they have downloaded it, no fall raises an alarm"
         yield Problem(ProblemCode.NOT_COMPARED, Severity.WARNING, title, detail)
+
+
+def _find_drift(status: Status) -> Iterator[Problem]:
+    """A slow fall raises no alarm until it is large, but it keeps `volary follow` at an old version."""
+    best, recent = status.evaluation.best, status.evaluation.versions[-_DRIFTED_VERSION_COUNT:]
+    if best is None or status.evaluation.active_alarms:
+        return
+    falls = [-item.change for item in recent if item.baseline_version == best.version and item.change is not None]
+    if len(falls) == _DRIFTED_VERSION_COUNT and min(falls) >= MAX_CANDIDATE_FALL:
+        title = f"recent versions are {100 * statistics.fmean(falls):.1f} points of AUPRC below version {best.version}"
+        detail = "`volary follow` skips them; if they overfit, declare the trainers' record counts"
+        yield Problem(ProblemCode.BELOW_BEST, Severity.WARNING, title, detail)
 
 
 def _find_replica_problems(status: Status) -> Iterator[Problem]:

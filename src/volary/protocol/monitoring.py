@@ -38,6 +38,7 @@ class ProblemCode(StrEnum):
     QUALITY = "quality"
     EVALUATION_STOPPED = "evaluation_stopped"
     NOT_COMPARED = "not_compared"
+    BELOW_BEST = "below_best"
     CERTIFICATE_EXPIRY = "certificate_expiry"
     AUTHORITY_EXPIRY = "authority_expiry"
 
