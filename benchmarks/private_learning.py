@@ -2,10 +2,10 @@
 
     python benchmarks/private_learning.py epsilon=3 data=payments seed=900
     python benchmarks/private_learning.py epsilon=0 data=payments seed=900
-    python benchmarks/private_learning.py is_compressed=true seed=900
+    python benchmarks/private_learning.py represented_trainer_count=24 attacker_share=0.25 attack=sharded_ascent
 
 Each KEY=VALUE names a field of SimulationSettings or of PrivacySettings, or a constant of `private.gradient`.
-All records have one lifetime. A step reads a sample of a trainer's stream, and scales the sum to the stream's
+The run is one lifetime. A step reads a sample of a trainer's stream, and scales the sum to the stream's
 size. With fewer trainers than `represented_trainer_count`, each has the noise of the mean of those that it stands for.
 """
 
@@ -17,17 +17,20 @@ import sys
 import msgspec
 import numpy as np
 
-from volary.aggregation.rule8 import rule
 from volary.aggregation.step import run_step
 from volary.fraud.training.private import gradient
 from volary.privacy.accounting import compute_noise_multiplier
-from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
+from volary.protocol.privacy import DEFAULT_LIFETIME_HOURS, SECONDS_PER_HOUR, PrivacyPolicy
 from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.simulator import SimulationSettings, run_simulation
 from volary.testbed.simulator.workload import create_workload
 
 DEFAULT_FIELDS = {"stream": "skewed", "data": "payments", "seed": 1, "checkpoint_count": 6}
-DEFAULT_FIELDS |= {"bank_count": 12, "trainers_per_bank": 2, "duration_seconds": 1800}
+DEFAULT_FIELDS |= {
+    "bank_count": 12,
+    "trainers_per_bank": 2,
+    "duration_seconds": DEFAULT_LIFETIME_HOURS * SECONDS_PER_HOUR,
+}
 SAMPLE_ROW_COUNTS = (1536, 512)
 """By label."""
 
@@ -36,12 +39,8 @@ class PrivacySettings(msgspec.Struct):
     epsilon: float = 3.0
     """0 runs the trainer that has no differential privacy."""
     represented_trainer_count: int = 1200
-    lifetime_days: float | None = None
-    """At least the run, which is the default without `is_compressed`."""
-    is_compressed: bool = False
-    """The run covers the whole lifetime, by default 30 days. An update has the summed signal and noise of many."""
-    late_lifetime_days: float | None = None
-    """In the second half of the run, each update has a trainer's whole noise at this lifetime, and full length."""
+    later_record_share: float | None = None
+    """The run is two lifetimes. The second partition has this share of the first one's records."""
     record_factor: float = 1.0
     """Multiplies the size of every stream."""
 
@@ -50,8 +49,7 @@ class PrivateModel(ReferenceModel):
     """The test bed creates it by name, so its settings are class attributes."""
 
     policy = None
-    noise_factor = compression = 1.0
-    late_time, late_noise_factor = math.inf, 1.0
+    noise_factor = later_record_share = 1.0
     class_counts = None
     """By the `id` of a trainer's sample."""
 
@@ -77,15 +75,13 @@ class PrivateModel(ReferenceModel):
             trainer.synchronize()
             share, spent_time = (pace.get_time() - spent_time) / self.policy.lifetime_seconds, pace.get_time()
             total = self._rng.standard_normal(self.network.flat.size, np.float32)
-            noise_factor = self.late_noise_factor if spent_time > self.late_time else self.noise_factor
-            total *= noise_factor * compute_noise_multiplier(self.policy, share)
+            record_share = self.later_record_share if spent_time > self.policy.lifetime_seconds else 1
+            total *= self.noise_factor / record_share * compute_noise_multiplier(self.policy, share)
             for rows, record_count, row_count in zip(class_rows, record_counts, SAMPLE_ROW_COUNTS, strict=True):
                 sample = self._dataset.select_rows(self._rng.choice(rows, min(row_count, len(rows)), replace=False))
                 sample_sum = gradient.sum_clipped_gradients(self.network, sample, gradient.DEFAULT_LEGITIMATE_RATE)
                 total += np.float32(record_count / len(sample)) * sample_sum
-            base = self.network.flat.copy()
-            gradient.apply_noisy_sum(self.network, total, share / self.compression)
-            self.network.flat += np.float32(math.sqrt(self.compression) - 1) * (self.network.flat - base)
+            gradient.apply_noisy_sum(self.network, total)
             trainer.submit()
 
 
@@ -93,13 +89,6 @@ def run_private_step(inputs):
     """The simulator's roster has no policy, on which the rule's rate may depend."""
     roster = msgspec.structs.replace(inputs.roster, privacy=PrivateModel.policy)
     return run_step(dataclasses.replace(inputs, roster=roster))
-
-
-def compress_rounds(compression):
-    """Let a round stand for `compression` rounds, in the rule's rates and in its moving average."""
-    compute_rate, PrivateModel.compression = rule.compute_learning_rate, compression
-    rule.compute_learning_rate = lambda rounds, *others: compute_rate(compression * rounds, *others)
-    rule.MAX_AVERAGED_ROUNDS /= compression
 
 
 def measure_run(fields):
@@ -114,14 +103,9 @@ def measure_run(fields):
     class_counts = workload.streams.class_counts * privacy.record_factor
     PrivateModel.class_counts = dict(zip(map(id, workload.trainer_datasets), class_counts, strict=True))
     PrivateModel.noise_factor = math.sqrt(len(class_counts) / privacy.represented_trainer_count)
-    run_days = settings.duration_seconds / SECONDS_PER_DAY
-    lifetime_days = run_days if privacy.is_compressed else privacy.lifetime_days or run_days
-    PrivateModel.policy = PrivacyPolicy(start_time=None, epsilon=privacy.epsilon, lifetime_days=lifetime_days)
-    if privacy.is_compressed:
-        compress_rounds((privacy.lifetime_days or PrivacyPolicy(start_time=None).lifetime_days) / run_days)
-    if privacy.late_lifetime_days:
-        PrivateModel.late_time = settings.duration_seconds / 2
-        PrivateModel.late_noise_factor = math.sqrt(privacy.late_lifetime_days / lifetime_days)
+    hours = settings.duration_seconds / SECONDS_PER_HOUR / (2 if privacy.later_record_share else 1)
+    PrivateModel.policy = PrivacyPolicy(start_time=None, epsilon=privacy.epsilon, lifetime_hours=hours)
+    PrivateModel.later_record_share = privacy.later_record_share or 1
     result = run_simulation(settings, run_private_step if privacy.epsilon else run_step, workload)
     last, times = result.curve[-1], [point.time for point in result.curve]
     curve = np.interp(np.array([0.1, 0.25, 0.5, 0.75, 1]) * times[-1], times, [point.auprc for point in result.curve])

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from tests.support.privacy import create_policy
 from volary.privacy.accounting import compute_noise_multiplier
-from volary.privacy.budget import MAX_CLAIM_SECONDS, Ledger, compute_start_times
+from volary.privacy.budget import MAX_CLAIM_SECONDS, Claim, Ledger, compute_start_times
 from volary.protocol.privacy import SECONDS_PER_DAY
 
 POLICY = create_policy(1000.0, 100.0)
@@ -50,10 +50,17 @@ def test_long_pause_is_not_claimed():
     assert Ledger(create_policy(0, 1e6)).claim_time(5000)[1].seconds == MAX_CLAIM_SECONDS
 
 
-def test_lifetime_begins_after_the_day_and_the_label_delay_or_with_the_policy():
-    policy = create_policy(10 * SECONDS_PER_DAY, label_delay_days=2)
-    days = compute_start_times(policy, SECONDS_PER_DAY * np.array([np.nan, 3, 20, 20.99])) / SECONDS_PER_DAY
-    assert days.tolist() == [10, 10, 23, 23]
+def test_record_joins_the_first_partition_that_begins_after_its_day_and_the_label_delay():
+    policy = create_policy(10 * SECONDS_PER_DAY, label_delay_days=2, partition_days=30)
+    start_times = compute_start_times(policy, SECONDS_PER_DAY * np.array([np.nan, -99, 7.99, 8, 37.99, 38]))
+    assert (start_times / SECONDS_PER_DAY).tolist() == [10, 10, 10, 40, 40, 70]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="updates without signal would let attackers steer")
+def test_trainer_with_new_records_has_work_between_two_lifetimes():
+    policy = create_policy(label_delay_days=0)
+    start_times = compute_start_times(policy, np.arange(-10.0, 10) * SECONDS_PER_DAY)
+    assert Claim(policy, 10 * SECONDS_PER_DAY, 5).select_records(start_times).any()
 
 
 @pytest.mark.parametrize("epsilon", [0.5, 3, 8])

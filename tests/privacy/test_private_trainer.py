@@ -1,6 +1,7 @@
 """The budget, the roster's requirement, Opacus and `volary train`, against a real store."""
 
 import contextlib
+import datetime
 import json
 import shutil
 import signal
@@ -29,6 +30,7 @@ from volary.fraud.model.network import FraudModel, encode_specification
 from volary.integrations.opacus import PrivateOptimizer
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
 from volary.protocol.roster import Parameters
 from volary.trainer import events
 from volary.trainer import privacy as privacy_module
@@ -39,7 +41,7 @@ from volary.trainer.pytorch import TorchTrainer, mark_private
 
 pytestmark = pytest.mark.integration
 
-POLICY = create_policy(0, 1e5)
+POLICY = create_policy(0, 3600)
 
 
 @pytest.fixture
@@ -84,12 +86,18 @@ def test_roster_stops_updates_without_a_claim_and_discards_their_work(cluster, c
     assert read_merged_values(cluster, event.update_id)[1].max() == pytest.approx(1, rel=0.1)
 
 
+@pytest.mark.parametrize("fields", [{"lifetime_hours": 720}, {"partition_days": 1}])
+def test_policy_with_mostly_noise_in_its_updates_is_refused(fields):
+    with pytest.raises(msgspec.ValidationError, match=next(iter(fields))):
+        msgspec.convert(msgspec.structs.asdict(POLICY) | fields, PrivacyPolicy)
+
+
 def test_roster_can_only_tighten_the_policy(cluster):
     require_privacy(cluster, POLICY)
-    for policy in (msgspec.UNSET, create_policy(1, 1e5), create_policy(0, 1e6), create_policy(0, 1e5, epsilon=4)):
+    for policy in (msgspec.UNSET, create_policy(1, 3600), create_policy(0, 7200), create_policy(0, 3600, epsilon=4)):
         with pytest.raises(VolaryError, match="privacy policy"):
             require_privacy(cluster, policy)
-    require_privacy(cluster, create_policy(0, 1e5, epsilon=2))
+    require_privacy(cluster, create_policy(0, 3600, epsilon=2))
     with pytest.raises(InputError, match="roster requires"), RecordedTrainer(cluster, privacy=POLICY):
         pass
 
@@ -192,7 +200,7 @@ def test_ledger_keeps_its_time_settings(cluster, clock):
 
 def test_closed_policy_ends_the_claims_and_cannot_be_opened(cluster, clock):
     require_privacy(cluster, POLICY)
-    with RecordedTrainer(cluster, privacy=create_policy(0, 1e6)) as trainer:
+    with RecordedTrainer(cluster, privacy=create_policy(0, 7200)) as trainer:
         submit_step(trainer, clock)
         require_privacy(cluster, msgspec.structs.replace(POLICY, is_closed=True))
         with pytest.raises(InputError, match="closed"):
@@ -231,7 +239,7 @@ def test_ledger_keeps_its_policy(cluster, clock):
         submit_step(trainer, clock)
     with RecordedTrainer(cluster) as trainer:
         assert trainer.privacy_policy == POLICY
-    with pytest.raises(InputError, match="again"), RecordedTrainer(cluster, privacy=create_policy(5, 1e5)):
+    with pytest.raises(InputError, match="again"), RecordedTrainer(cluster, privacy=create_policy(5, 3600)):
         pass
 
 
@@ -289,14 +297,15 @@ def test_opacus_clips_a_canary_and_adds_the_noise_of_its_share(linear_cluster, s
 
 def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluster):
     model = torch.nn.Linear(2000, 1, bias=False)
-    config = create_trainer_config(linear_cluster, privacy=create_policy(0, 1e5, label_delay_days=0))
+    policy = create_policy(time.time() - 90 * SECONDS_PER_DAY, label_delay_days=0, partition_days=90)
+    config = create_trainer_config(linear_cluster, privacy=policy)
     with TorchTrainer(config, model) as trainer:
         sgd, rates = torch.optim.SGD(model.parameters()), {"fraud_rate": 1, "legitimate_rate": 1}
         optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=1, step_seconds=0.01)
         assert list(optimizer.iterate_batches([0, 1], times=[np.nan, np.nan], **rates)) == []
-        times = np.datetime64(int(time.time()), "s") - np.array([1, 0, 9], "timedelta64[D]")
+        times = np.datetime64(int(time.time()), "s") - np.array([2, 0, 92], "timedelta64[D]")
         batches = optimizer.iterate_batches([0, 1, 1], times=times, **rates)
-        assert 2 not in next(batches).tolist()
+        assert next(batches).tolist() == [0]
         with pytest.raises(InputError, match="was not called"):
             next(batches)
         for layer in (torch.nn.BatchNorm1d(2, affine=False), torch.nn.Embedding(2, 2, max_norm=1)):
@@ -307,7 +316,7 @@ def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluste
 @pytest.mark.filterwarnings("ignore:Full backward hook")
 def test_opacus_refuses_what_the_noise_does_not_cover(linear_cluster):
     model, features = torch.nn.Linear(2000, 1, bias=False), torch.ones(2, 2000)
-    config = create_trainer_config(linear_cluster, privacy=create_policy(time.time() - 1, 1e5))
+    config = create_trainer_config(linear_cluster, privacy=create_policy(time.time() - 1, 3600))
     with TorchTrainer(config, model) as trainer:
         for layer, count, message in [
             (torch.nn.Linear(2, 2), 1, "'bias' would train without noise"),
@@ -350,7 +359,8 @@ def test_running_train_commands_become_private_when_the_roster_requires_it(tmp_p
 
         with start_trainer(configs[0]) as first:
             poll_until((configs[0].state_directory / "outbox").exists, 120)
-            assert "epsilon" in run_command("consortium", "require-privacy", admin_path, "--epsilon", 8)
+            options = "--epsilon", 8, "--start-time", datetime.datetime.now(datetime.UTC).isoformat()
+            assert "epsilon" in run_command("consortium", "require-privacy", admin_path, *options)
             with start_trainer(configs[1]) as second:
                 poll_until(lambda: read_sequences().min() >= 6, 200)
                 for process in (first, second):

@@ -15,7 +15,7 @@ from volary.protocol.privacy import SECONDS_PER_DAY
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",))
 NOW = time.time()
-POLICY = create_policy(NOW - 100 * SECONDS_PER_DAY, 10 * SECONDS_PER_DAY, label_delay_days=5)
+POLICY = create_policy(NOW - 30 * SECONDS_PER_DAY - 1, label_delay_days=5, partition_days=30)
 
 
 def write_file(path, age_days, labels):
@@ -29,12 +29,12 @@ def count_frauds(records, days_later=0):
 
 
 def test_partition_trains_only_in_its_lifetime_whatever_its_file(tmp_path):
-    for age_days, fraud_count in [(2, 1), (10, 10), (20, 100)]:
+    for age_days, fraud_count in [(2, 1), (10, 10), (40, 100)]:
         write_file(tmp_path / f"{age_days}.parquet", age_days, [True] * fraud_count)
     records = PrivateRecords(DataConfig(path=tmp_path, time_column="time"), SCHEMA, POLICY, 1)
     assert records.refresh_files() == []
-    assert [count_frauds(records, days) for days in (0, 4.5, 7, 15)] == [10, 11, 1, 0]
-    (tmp_path / "20.parquet").rename(tmp_path / "new.parquet")
+    assert [count_frauds(records, days) for days in (0, 0.04, 0.05, 30, 60)] == [10, 10, 0, 1, 0]
+    (tmp_path / "40.parquet").rename(tmp_path / "new.parquet")
     (tmp_path / "10.parquet").write_bytes(b"damaged")
     assert len(records.refresh_files()) == 1
     assert count_frauds(records) == 0

@@ -270,9 +270,13 @@ def require_privacy(
     config: AdminConfigArgument,
     epsilon: Annotated[float | None, typer.Option(help="For each record. Default: 3.")] = None,
     delta: Annotated[float | None, typer.Option(help="Default: 1e-8.")] = None,
-    lifetime_days: Annotated[float | None, typer.Option(help="How long a record trains. Default: 30.")] = None,
+    start_time: Annotated[
+        str | None, typer.Option(help="Of the first lifetime, such as 2027-03-01T09:00:00Z. Default: now.")
+    ] = None,
+    lifetime_hours: Annotated[float | None, typer.Option(help="How long a record trains. Default: 1.")] = None,
+    partition_days: Annotated[int | None, typer.Option(help="How often new records train. Default: 90.")] = None,
     label_delay_days: Annotated[
-        float | None, typer.Option(help="The age at which a record begins to train. Default: 120.")
+        float | None, typer.Option(help="The age at which a label is final. Default: 120.")
     ] = None,
     close: Annotated[
         bool, typer.Option("--close", help="End this model's training for good, and leave the budget to a successor.")
@@ -280,7 +284,8 @@ def require_privacy(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Make every trainer use differential privacy from now on. Later, only epsilon and delta can be lowered."""
-    options = {"epsilon": epsilon, "delta": delta, "lifetime_days": lifetime_days, "label_delay_days": label_delay_days}
+    options = {"epsilon": epsilon, "delta": delta, "start_time": start_time, "lifetime_hours": lifetime_hours}
+    options |= {"partition_days": partition_days, "label_delay_days": label_delay_days}
 
     def set_policy(roster: Roster, _: str) -> Roster:
         fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=datetime.datetime.now(datetime.UTC)))

@@ -22,7 +22,9 @@ MAX_CLAIM_SECONDS = 900.0
 def compute_start_times(policy: PrivacyPolicy, record_times: ArrayLike) -> NDArray[np.float64]:
     """Return when each record's lifetime begins. Times are Unix seconds, and NaN is a record without a date."""
     days = np.floor(np.asarray(record_times, np.float64) / SECONDS_PER_DAY)
-    return np.asarray(np.fmax((days + 1 + policy.label_delay_days) * SECONDS_PER_DAY, policy.start_time.timestamp()))
+    start_time, period = policy.start_time.timestamp(), policy.partition_days * SECONDS_PER_DAY
+    final_times = (days + 1 + policy.label_delay_days) * SECONDS_PER_DAY
+    return np.asarray(start_time + period * np.fmax(np.ceil((final_times - start_time) / period), 0))
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,32 +5,39 @@ from typing import Annotated, Self
 
 import msgspec
 
-SECONDS_PER_DAY = 86_400
+SECONDS_PER_HOUR, SECONDS_PER_DAY = 3600, 86_400
 DEFAULT_EPSILON = 3.0
 DEFAULT_DELTA = 1e-8
-DEFAULT_LIFETIME_DAYS = 30.0
+DEFAULT_LIFETIME_HOURS = 1.0
+MAX_LIFETIME_HOURS = 2.0
+"""Longer ones give honest updates less signal, and attackers more steps (journal/differential-privacy.md)."""
+DEFAULT_PARTITION_DAYS = 90
+MIN_PARTITION_DAYS = 30
+"""A partition of fewer days has too few frauds for the noise of one lifetime."""
 DEFAULT_LABEL_DELAY_DAYS = 120.0
 
 
 class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """All updates together are (`epsilon`, `delta`)-differentially private for the addition or removal of a record.
 
-    A partition is the records of one UTC day. It trains for `lifetime_days`, and spends its budget evenly in that time.
+    A partition's lifetime begins at `start_time`, and then every `partition_days`. It has the records whose labels have
+    become final since the previous one began, and spends their budget evenly. Between lifetimes, no trainer has work.
     """
 
     start_time: Annotated[datetime.datetime, msgspec.Meta(tz=True)]
-    """When the lifetime of older partitions, and of records without a date, begins."""
+    """Of the first partition, which also has the records without a date."""
     epsilon: Annotated[float, msgspec.Meta(ge=0.1, le=100)] = DEFAULT_EPSILON
     delta: Annotated[float, msgspec.Meta(ge=1e-15, le=1e-4)] = DEFAULT_DELTA
-    lifetime_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = DEFAULT_LIFETIME_DAYS
+    lifetime_hours: Annotated[float, msgspec.Meta(gt=0, le=MAX_LIFETIME_HOURS)] = DEFAULT_LIFETIME_HOURS
+    partition_days: Annotated[int, msgspec.Meta(ge=MIN_PARTITION_DAYS, le=3650)] = DEFAULT_PARTITION_DAYS
     label_delay_days: Annotated[float, msgspec.Meta(ge=0, le=3650)] = DEFAULT_LABEL_DELAY_DAYS
-    """A partition's lifetime begins this long after the end of its day, when its labels are final."""
+    """A record's label is final this long after the end of its UTC day."""
     is_closed: bool = False
     """In a roster: no trainer of this model spends any more, so that a successor can spend the remaining time."""
 
     @property
     def lifetime_seconds(self) -> float:
-        return self.lifetime_days * SECONDS_PER_DAY
+        return self.lifetime_hours * SECONDS_PER_HOUR
 
     def is_as_strict_as(self, other: Self) -> bool:
         return self.epsilon <= other.epsilon and self.delta <= other.delta

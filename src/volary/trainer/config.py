@@ -28,5 +28,5 @@ class TrainerConfig(ClientConfig, frozen=True, kw_only=True):
     """A rollback by up to this many versions, or to a recent pin, needs no download. 0: keep no history on disk."""
     privacy: PrivacyPolicy | None = None
     """Record-level differential privacy; None takes the roster's policy, if it has one. It is off by default, since it
-    costs over 2 points of AUPRC and spreads training over the records' lifetime. Turn it on if no single record may
+    costs over 2 points of AUPRC and trains only during the partitions' lifetimes. Turn it on if no single record may
     show in an update (journal/differential-privacy.md)."""

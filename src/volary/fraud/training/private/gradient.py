@@ -20,10 +20,8 @@ DEFAULT_LEGITIMATE_RATE = 0.015
 EMBEDDING_WEIGHT = 1.5
 """The embeddings get this much more of a record's norm than their gradient has."""
 RELATIVE_NORM = 0.2
-"""Of a layer's step of full length, relative to the layer's weights in version 0."""
+"""Of a layer's step, relative to the layer's weights in version 0."""
 EMBEDDING_NORM = 2.0
-FULL_STEP_COUNT = 7000
-"""A step with less than this share of the budget is shorter, so that the sum of all noise is the same at any pace."""
 
 _CHUNK_ROW_COUNT = 1024
 _MAX_NORM = 0.999
@@ -84,14 +82,14 @@ def _add_gradients(total: FraudModel, model: FraudModel, records: Dataset, logit
     np.add.at(total.flat, indices.ravel(), (row_derivatives * factors[:, None, None]).ravel())
 
 
-def apply_noisy_sum(model: FraudModel, noisy_sum: Floats, share: float) -> None:
-    """Move `model` against `noisy_sum`, which is overwritten, and for which `share` of the budget was paid."""
-    step, length = FraudModel(model.specification, noisy_sum), math.sqrt(min(1, share * FULL_STEP_COUNT))
+def apply_noisy_sum(model: FraudModel, noisy_sum: Floats) -> None:
+    """Move `model` against `noisy_sum`, which is overwritten."""
+    step = FraudModel(model.specification, noisy_sum)
     norms = [(step.embedding, EMBEDDING_NORM)]
     for bias, weight in step.layers:
         input_width, width = weight.shape
         norm = RELATIVE_NORM * (math.sqrt(2 * width) if width > 1 else INITIAL_OUTPUT_NORM)
         norms += [(weight, norm), (bias, norm / math.sqrt(input_width))]
     for tensor, norm in norms:
-        tensor *= np.float32(length * norm / (float(np.linalg.norm(tensor)) or 1))
+        tensor *= np.float32(norm / (float(np.linalg.norm(tensor)) or 1))
     model.flat -= noisy_sum

@@ -72,14 +72,14 @@ def _run_step(
         return is_paused
     if not len(dataset := records.select_records(claim)):
         if not is_paused:
-            logger.error("no record is within its privacy lifetime, so training pauses; see docs/privacy.md")
+            logger.warning("training pauses until the privacy lifetime of the next partition; see docs/privacy.md")
         trainer.set_data_problem("no_records")
         trainer.stop_event.wait(_REFRESH_SECONDS)
         return True
     if is_paused:
         trainer.set_data_problem(None)
     trainer.synchronize()
-    apply_noisy_sum(model, compute_noisy_sum(model, dataset, sampling, claim), claim.share)
+    apply_noisy_sum(model, compute_noisy_sum(model, dataset, sampling, claim))
     trainer.submit()
     return False
 
