@@ -119,7 +119,7 @@ The state directory has these files:
 
 ## A dense model on a GPU
 
-The goal is 2% of a 20 s work period at 50M parameters. No GPU was available in repeated attempts, so **the CUDA path has never run**. It reads each tensor through one page-locked buffer, which lets
+The goal is 2% of a 20 s work period at 50M parameters. The CUDA path reads each tensor through one page-locked buffer, which lets
 float32 tensors use the sparse rebase, and it copies the [jump check's](sdk-jumps.md) samples without waiting for the device.
 `tests/trainer/test_devices.py` runs on CUDA wherever it is available.
 
@@ -137,3 +137,21 @@ which takes 14 instead of 29 ms. A plain sum would miss steps of equal size and 
 
 Loading the lookahead in `submit()` would save two checksums. It was dropped, because programs may rely on an exact version after a submit. The write to the parameters (54 ms) and the selection (46 ms) still use one core.
 The benchmark's deltas used to grow with the machine's load, to several times the 1.5 MB of 12 s. They now have that size.
+
+On an NVIDIA H200 with 16 Xeon cores and PyTorch 2.11, the CUDA path worked at its first run. One test failed on a warning of cuDNN, which any GRU in bfloat16 raises without the SDK too.
+A step had 4,096 records. No run discarded work falsely, and each detected a loaded checkpoint.
+
+| Parameters | Step, ms: without and with the SDK | Submit | Lookahead | Rebase | Share of 20 s |
+|---|---|---|---|---|---|
+| float32 with `autocast` | 6.83, 6.03; 5.33, 5.35; 5.36, 5.37 | 165, 139, 138 | 51, 45, 46 | 26, 24, 26 | 1.30%, 1.12%, 1.14% |
+| bfloat16 | 4.94, 4.96 | 241 | 318 | 236 | **4.77%** |
+
+The first run's steps were noisy. bfloat16 rounds every write, so its base cannot be recomputed from sparse deltas. Each rebase then makes six dense passes in main memory, besides three transfers.
+
+## Overhead with rule version 8
+
+Three runs of `benchmarks.sdk_overhead` on three cores, at a load average of 77 on 32 cores: submit 0.194 to 0.198 s, lookahead 0.084 to 0.086 s, rebase 0.056 to 0.062 s, and 0.28 to 0.30 s of background CPU time.
+The SDK adds 2.5 models of memory. The target of 0.3 s is missed by 0.04 s; the passes over 200 MB share the memory's bandwidth with the other programs, as above.
+
+`volary train` held the sums of its embedding steps in a second table. It now holds only the changed rows. In five updates of 400 steps at 50M parameters, alternating three times, that added 35 instead of 217 MB,
+took 1.94 to 2.19 instead of 2.03 to 2.29 s, and gave the same bytes.

@@ -32,6 +32,7 @@ def create_records(device, dtype):
 
 
 @pytest.mark.integration
+@pytest.mark.filterwarnings("ignore:RNN module weights are not part")  # cuDNN warns of any GRU in bfloat16.
 @pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize(("dtype", "base_copy_size"), [(torch.float32, 0), (torch.float32, 10**6), (torch.bfloat16, 0)])
 def test_module_trains_and_ends_on_the_version(tmp_path, monkeypatch, device, dtype, base_copy_size):
