@@ -84,6 +84,10 @@ A version's `time` is when the first client saw it.
 | `outcome` | `reader`, `update_id`, `state`, `version` | A client learns an outcome |
 | `read` | `reader`, `version`, `hash` | A client accepts a head |
 | `applied` | `reader`, `version` | A trainer's copy of the model reaches a version |
+| `load` | `reader`, `version` | A training loop moves to a version |
+| `work` | `trainer`, `update_id`, `seconds`, `cpu_seconds` | After each update, with the loop's time by activity |
+| `step` | `replica`, `version`, `seconds` | A replica's log shows a finished step |
+| `usage` | `node`, `seconds`, and figures from `/proc` | About every 5 s for each node; with 1,000 nodes on a machine, every 25 s |
 | `node`, `fault` | `node`, `role`, `is_up`; `kind`, `target` | The launcher starts, stops or disturbs a node |
 
 `report.json` repeats the run's settings (`trainer_count`, `max_staleness` and so on) and holds these figures. One

@@ -32,7 +32,9 @@ from volary.testbed.machines.plan import place_sites
 from volary.testbed.machines.report import correct_clock_offset, merge_histories
 from volary.testbed.machines.results import archive_logs, extract_logs, restore_update_ids, shorten_update_ids
 from volary.testbed.machines.schedule import plan_faults
+from volary.testbed.output import RunPaths
 from volary.testbed.reporting.report import CurvePoint, Report, find_max_drawdown
+from volary.testbed.reporting.times import describe_times
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import create_topology
 
@@ -67,6 +69,8 @@ def test_run_on_three_machines_resumes_after_a_kill_and_leaves_no_link(tmp_path)
     ]
     assert all(link.sent_bytes > 0 for link in report.links.values()) and len(report.links) == 4
     assert (directory / "model.safetensors").exists() and len(list((directory / "logs").iterdir())) == 7
+    tables = describe_times(RunPaths(directory), until_seconds=20)
+    assert all(f"\n| {phase} |" in tables for phase in ("start", "upload and acknowledgement", "step", "replica"))
 
 
 def test_commit_gaps_exclude_the_startup_and_an_outage_with_a_torn_write(tmp_path):
@@ -100,11 +104,11 @@ def test_clock_offset_neither_causes_nor_hides_a_skipped_update(clock_offset, su
 
 def test_full_size_scenario_has_balanced_machines():
     scenario = load_config(ROOT / "scenarios" / "full_size.toml", Scenario)
-    topology, hosts = create_topology(scenario), [f"host-{index}" for index in range(36)]
+    topology, hosts = create_topology(scenario), [f"host-{index}" for index in range(42)]
     machine_by_site = place_sites(scenario, topology, hosts)
     indices = [machine_by_site[bank] for bank, member_ids in topology.trainers_by_bank.items() for _ in member_ids]
-    assert all(36 <= indices.count(index) <= 43 for index in range(6, 36))
-    for invalid_hosts in (hosts[:6], [*hosts, hosts[0]], [*hosts, ""]):
+    assert all(36 <= indices.count(index) <= 43 for index in range(12, 42))
+    for invalid_hosts in (hosts[:12], [*hosts, hosts[0]], [*hosts, ""]):
         with pytest.raises(InputError, match="--hosts"):
             place_sites(scenario, topology, invalid_hosts)
 

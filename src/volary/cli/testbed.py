@@ -27,6 +27,7 @@ from volary.testbed.network import enter_private_network
 from volary.testbed.output import RunPaths
 from volary.testbed.reporting.display import create_console, print_summary
 from volary.testbed.reporting.report import Report
+from volary.testbed.reporting.times import describe_times
 from volary.testbed.runner import RunOptions, run_scenario
 from volary.testbed.scenario.spec import DEMO_SCENARIO_PATH, Scenario
 
@@ -54,6 +55,7 @@ _TOOLS_DIRECTORY = Path(sys.prefix).parent / ".tools" / "bin"
 def register_commands(app: typer.Typer) -> None:
     testbed = typer.Typer(no_args_is_help=True, help="Run a whole consortium on one machine or several.")
     testbed.command("run")(run_testbed)
+    testbed.command("times")(print_times)
     machines = typer.Typer(no_args_is_help=True, help="Run a scenario on separate machines.")
     machines.command("prepare")(prepare_machines)
     machines.command("run")(run_machine)
@@ -92,6 +94,16 @@ def run_demo(output_directory: OutputDirectory = None, seed: Seed = None) -> Non
         typer.echo(f"{error}.\nThe demo runs on the embedded one-replica store, and kills no replica.")
         scenario = replace(scenario, store=replace(scenario.store, backend="embedded", replica_count=1), faults=())
     _run(scenario, RunOptions(output_directory=output_directory or _name_output_directory(DEMO_SCENARIO_PATH)))
+
+
+def print_times(
+    output_directory: Annotated[Path, typer.Argument(metavar="DIR", help="The output directory of a run.")],
+    until_seconds: Annotated[
+        float | None, typer.Option(min=0, help="Ignores what follows.", show_default="the time to target, or the end")
+    ] = None,
+) -> None:
+    """Show where the time of a run went, as Markdown tables."""
+    typer.echo(describe_times(RunPaths(output_directory), until_seconds))
 
 
 def prepare_machines(

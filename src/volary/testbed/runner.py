@@ -36,6 +36,7 @@ from volary.testbed.cluster.auditor import AUDITOR_ID, Auditor, open_auditor
 from volary.testbed.cluster.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
 from volary.testbed.cluster.monitor import MONITOR_ID, ChainMonitor
 from volary.testbed.cluster.nodes import Node
+from volary.testbed.cluster.usage import record_usage
 from volary.testbed.data.workload import Workload, create_workload, save_workload
 from volary.testbed.faults.exports import export_versions, pin_versions
 from volary.testbed.faults.injection import inject_faults, prepare_faults
@@ -264,6 +265,7 @@ class _Run:
         async with run_in_background(
             inject_faults(cluster, is_finished),
             monitor.evaluate_versions(),
+            record_usage(cluster),
             *([auditor.probe_replicas(), pin_versions(cluster)] if auditor else []),
             show_progress(self._console, monitor, scenario.duration_seconds),
         ):

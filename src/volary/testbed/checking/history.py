@@ -117,6 +117,48 @@ class FirstLoadEvent(Event, frozen=True, tag="first_load"):
     version: int
 
 
+class LoadEvent(Event, frozen=True, tag="load"):
+    """The training loop of `reader` has moved to `version`."""
+
+    reader: str
+    version: int
+
+
+class WorkEvent(Event, frozen=True, tag="work"):
+    """The wall time and CPU time of a training loop by activity, from its previous update or its start to this one."""
+
+    trainer: str
+    update_id: str
+    seconds: dict[str, float]
+    cpu_seconds: dict[str, float]
+
+
+class StepEvent(Event, frozen=True, tag="step"):
+    """`replica` has computed `version` in `seconds`."""
+
+    replica: str
+    version: int
+    seconds: float
+
+
+class UsageEvent(Event, frozen=True, tag="usage"):
+    """What the processes of `node` used in the last `seconds`. The bytes are those of its whole site."""
+
+    node: str
+    seconds: float
+    cpu_seconds: float
+    main_thread_seconds: float
+    running_share: float
+    """Of the samples: a thread was running or runnable."""
+    disk_share: float
+    """Of the samples: a thread was in uninterruptible sleep."""
+    sent_bytes: int
+    received_bytes: int
+    machine_busy_share: float
+    machine_stolen_share: float
+    """Of the CPU time that the machine requested, what its hypervisor gave to others."""
+
+
 class PinEvent(Event, frozen=True, tag="pin"):
     """The store confirmed that `version` is pinned."""
 
@@ -166,6 +208,10 @@ HistoryEvent: TypeAlias = (
     | ReadEvent
     | AppliedEvent
     | FirstLoadEvent
+    | LoadEvent
+    | WorkEvent
+    | StepEvent
+    | UsageEvent
     | PinEvent
     | ModelEvent
     | RecomputationEvent
@@ -201,6 +247,8 @@ class ChainEntry(msgspec.Struct, frozen=True):
     delta_size: int = 0
     restored_version: int | None = None
     """Set for a rollback."""
+    seal_time: float | None = None
+    """By the clock of the replica that sealed it."""
 
     @property
     def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
@@ -225,6 +273,7 @@ def create_chain_entry(
         tuple(item for item in deferred_ids if not item.startswith(ENROLMENT_ID_PREFIX)),
         manifest.delta_size,
         restored_version,
+        manifest.seal.time if manifest.seal else None,
     )
 
 

@@ -14,8 +14,10 @@ from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.logs import configure_logging
 from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import Outcome
 from volary.testbed.attacks.training import join_next_buffer
 from volary.testbed.checking import history
+from volary.testbed.cluster.activities import Activity, ActivityTimer
 from volary.testbed.cluster.attacker_process import AttackingTrainer, LyingReporter
 from volary.testbed.cluster.plan import TrainerPlan
 from volary.testbed.data.dataset_files import map_dataset
@@ -67,6 +69,7 @@ class RecordingTrainer(Trainer):
             self._reporter = LyingReporter(self.config, model.parameters, attacker)
         self._plan, self._trained_model, self._writer = plan, model, writer
         self._data_change: tuple[float, Callable[[], None]] | None = None
+        self._timer = ActivityTimer()
 
     def schedule_late_rows(self, paths: RunPaths, optimizer: Optimizer, dataset: Dataset, start_time: float) -> None:
         """`start_time` is the Unix time at which the run's training began."""
@@ -81,11 +84,20 @@ class RecordingTrainer(Trainer):
         if self._data_change is not None and time.time() >= self._data_change[0]:
             self._data_change[1]()
             self._data_change = None
-        return super().wait_for_signal(timeout)
+        with self._timer.measure_activity(Activity.OUTCOME if self._state.is_submit_deferred else Activity.PACING):
+            return super().wait_for_signal(timeout)
+
+    def synchronize(self, discard_work: bool = False) -> int:
+        with self._timer.measure_activity(Activity.LOADING):
+            return super().synchronize(discard_work)
+
+    def flush(self, timeout: float | None = None) -> Outcome | None:
+        with self._timer.measure_activity(Activity.OUTCOME):
+            return super().flush(timeout)
 
     def train_model(self, optimizer: Optimizer) -> None:
         """Never returns: a loop that an outage of the store has ended starts again."""
-        plan = self._plan
+        plan, self._timer = self._plan, ActivityTimer()
         while True:
             with contextlib.suppress(UnavailableError):
                 if plan.attack is not None and plan.attack.is_in_every_buffer:
@@ -94,13 +106,19 @@ class RecordingTrainer(Trainer):
                     self._trained_model.run_loop(self, optimizer, Pace(plan.step_count, plan.work_period_seconds))
 
     def submit(self) -> str | None:
-        if (update_id := super().submit()) is not None:
-            self._record_model_hash()
+        with self._timer.measure_activity(Activity.ENCODING):
+            update_id = super().submit()
+        if update_id is not None:
+            self._writer.record_event(history.WorkEvent(self.member_id, update_id, *self._timer.take_totals()))
+            with self._timer.measure_activity(Activity.HASHING):
+                self._record_model_hash()
         return update_id
 
     def _record_version(self, version: int) -> None:
         if self.version is None:
             self._writer.record_event(history.FirstLoadEvent(self.member_id, version))
+        elif version != self.version:
+            self._writer.record_event(history.LoadEvent(self.member_id, version))
         super()._record_version(version)
 
     def _record_model_hash(self) -> None:

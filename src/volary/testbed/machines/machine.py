@@ -27,6 +27,7 @@ from volary.testbed.checking.history import AckEvent, FaultEvent, HistoryWriter,
 from volary.testbed.cluster.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
 from volary.testbed.cluster.monitor import record_outcome
 from volary.testbed.cluster.nodes import Node, NodeUsage
+from volary.testbed.cluster.usage import record_usage
 from volary.testbed.data.workload import Workload
 from volary.testbed.launch.process_server import ExitEvent
 from volary.testbed.launch.processes import open_process_pool
@@ -159,7 +160,7 @@ class Machine:
             if time.time() < (self._stop_time if node.role is Role.TRAINER else end_time):
                 node.start_process()
         faults = [item for item in self._plan.faults if not self._is_restart or item.spec.at_seconds > elapsed_seconds]
-        async with run_in_background(inject_planned_faults(cluster, faults, start_time)):
+        async with run_in_background(inject_planned_faults(cluster, faults, start_time), record_usage(cluster)):
             await sleep_until(self._stop_time)
         await cluster.kill_nodes(Role.TRAINER)
         with contextlib.suppress(TimeoutError):
