@@ -2,8 +2,8 @@
 
     python -m benchmarks.foreign_pattern DIRECTORY [--seed 0]
 
-Real processes, in a private network namespace: 3 replicas, one `volary train` per bank, and `volary follow` with and
-without --gains-only at two banks that lack the pattern. Its frauds arrive in a new day's file, so no holdout has them.
+Real processes, in a private network namespace: 3 replicas, one `volary train` per bank, and `volary follow` at three
+banks that lack the pattern. Its frauds arrive in a new day's file, so no holdout has them.
 Recall is on the following bank's own records with the pattern, at its false-positive rate of 1%.
 """
 
@@ -28,11 +28,12 @@ from volary.testbed.network import enter_private_network, run_batch
 from volary.testbed.synthetic import create_generator
 
 DAY_COUNT, MATURITY_DAYS, DAY_SECONDS = 100, 30, 86400
-LABELLING_RANKS, FOLLOWING_RANKS = (1, 3, 5), (0, 4)
+LABELLING_RANKS, FOLLOWING_RANKS = (1, 3, 5), (0, 2, 4)
 """Among the banks, from the most frauds to the fewest."""
 PATTERN_FRAUD_COUNT = 30
 """At each labelling bank."""
 FALSE_POSITIVE_RATE = 0.01
+MAX_TEST_ROW_COUNT = 200_000
 
 
 @functools.cache
@@ -68,20 +69,27 @@ def add_bank(generator, index):
     return member_id
 
 
+@functools.cache
+def generate_test_records(generator, bank):
+    """Return new records of the bank, and frauds of the pattern."""
+    columns = generator.generate_trainer_columns(bank, 1)[0]
+    columns = {name: values[:MAX_TEST_ROW_COUNT] for name, values in columns.items()}
+    records = encode_columns(generator.schema, columns)
+    add_pattern(generator, columns, rows := np.flatnonzero(~records.labels)[:1000], np.random.default_rng(0))
+    return records, encode_columns(generator.schema, columns).select_rows(rows)
+
+
 def measure_model(path, generator, bank):
     """Return the recall on the pattern, and the AUPRC on new records without it."""
-    scorer, columns = Scorer(path), generator.generate_trainer_columns(bank, 1)[0]
-    labels, scores = columns["is_fraud"].copy(), scorer.score_dataset(encode_columns(scorer.schema, columns))
-    add_pattern(generator, columns, rows := np.flatnonzero(~labels)[:1000], np.random.default_rng(0))
-    ranking = rank_scores(scores, labels)
-    pattern_scores = scorer.score_dataset(encode_columns(scorer.schema, columns).select_rows(rows))
-    recall = np.mean(pattern_scores > ranking.find_threshold(FALSE_POSITIVE_RATE))
+    scorer, (records, frauds) = Scorer(path), generate_test_records(generator, bank)
+    ranking = rank_scores(scorer.score_dataset(records), records.labels)
+    recall = np.mean(scorer.score_dataset(frauds) > ranking.find_threshold(FALSE_POSITIVE_RATE))
     return round(float(recall), 2), round(ranking.compute_auprc(1.0), 3)
 
 
-def start_follower(stack, bank, options):
-    path = f"bank-{bank}/deployed{''.join(options)}"
-    command = ["volary", "follow", f"bank-{bank}/trainer.toml", path, *options]
+def start_follower(stack, bank):
+    path = f"bank-{bank}/deployed"
+    command = ["volary", "follow", f"bank-{bank}/trainer.toml", path]
     with Path(f"{path}.log").open("ab") as log:
         process = stack.enter_context(subprocess.Popen(command, env=get_environment(NEW_CHECKOUT), stderr=log))
     stack.callback(process.terminate)
@@ -101,7 +109,7 @@ def run_benchmark(stack, options):
         [-generator.generate_trainer_columns(bank, 0)[0]["is_fraud"].sum() for bank in range(options.bank_count)]
     )
     labelling_banks, following_banks = (banks[list(ranks)].tolist() for ranks in (LABELLING_RANKS, FOLLOWING_RANKS))
-    paths = {start_follower(stack, bank, flags): bank for bank in following_banks for flags in ([], ["--gains-only"])}
+    paths = {start_follower(stack, bank): bank for bank in following_banks}
     time.sleep(options.initial_seconds)
     for bank in range(options.bank_count):
         columns = generator.generate_trainer_columns(bank, 2)[0]
@@ -114,7 +122,7 @@ def run_benchmark(stack, options):
     while (seconds := time.monotonic() - start_time) < options.duration_seconds:
         run_command(NEW_CHECKOUT, "export", ADMIN_CONFIG, "head")
         figures = {path: measure_model(path, generator, bank) for path, bank in paths.items()}
-        figures["head"] = measure_model("head", generator, following_banks[0])
+        figures |= {f"head at {bank}": measure_model("head", generator, bank) for bank in following_banks}
         evaluation = json.loads(run_command(NEW_CHECKOUT, "status", ADMIN_CONFIG, "--json"))["evaluation"]
         changes = [item["change"] for item in evaluation["versions"][-4:]]
         row = {"seconds": round(seconds), "recall_and_auprc": figures, "changes": changes}
