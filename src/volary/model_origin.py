@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 import safetensors
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -22,9 +23,10 @@ from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.encoding import Hash, compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.statements import ModelCertificate
-from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, select_prefixed
+from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors, select_prefixed
 
 ADAPTATION_KEY = "adaptation"
+ADAPTATION_HASH_KEY = "adaptation_hash"
 CONSORTIUM_KEY = "consortium"
 HASH_KEY = "hash"
 ORIGIN_KEY = "origin"
@@ -83,7 +85,10 @@ def read_model_file(path: Path) -> ModelFile:
         with safetensors.safe_open(path, "numpy") as file:
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118 (not a mapping)
             metadata = file.metadata() or {}
-        return ModelFile(tensors, metadata, _check_origin(tensors, metadata) if ORIGIN_KEY in metadata else None)
+        origin = _check_origin(tensors, metadata) if ORIGIN_KEY in metadata else None
+        if ADAPTATION_KEY in metadata and metadata.get(ADAPTATION_HASH_KEY) != _hash_adaptation(tensors, metadata):
+            raise InputError(f"the bank's own parts do not match `{ADAPTATION_HASH_KEY}`; adapt the model again")
+        return ModelFile(tensors, metadata, origin)
     except safetensors.SafetensorError as error:
         raise InputError(f"{path}: expected a safetensors file written by `volary export`: {error}") from error
     except (OSError, TypeError, InputError) as error:
@@ -105,6 +110,18 @@ def derive_metadata(parent_path: Path, metadata: Mapping[str, str]) -> dict[str,
 
 def derive_adapted_metadata(parent_path: Path, metadata: Mapping[str, str]) -> dict[str, str]:
     return _prefix_version_keys(derive_metadata(parent_path, metadata), "parent_")
+
+
+def encode_adapted_file(tensors: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> bytes:
+    """Add a checksum of the parts that no signature covers. It detects damage, and is no proof against a forger."""
+    return encode_tensors(tensors, {**metadata, ADAPTATION_HASH_KEY: _hash_adaptation(tensors, metadata)})
+
+
+def _hash_adaptation(tensors: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> str:
+    hasher = blake3(metadata[ADAPTATION_KEY].encode())
+    for name in sorted(name for name in tensors if not name.startswith(SHARED_PREFIX)):
+        hasher.update(tensors[name].ravel().view(np.uint8).data)
+    return hasher.hexdigest()
 
 
 def check_not_adapted(path: Path, metadata: Mapping[str, str]) -> None:

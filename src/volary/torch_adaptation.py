@@ -30,9 +30,15 @@ from volary.fraud.input.schema import compress_numbers, hash_categories
 from volary.fraud.model.adapted import COMPONENT_NAMES, AdaptationMetadata, decode_blend, decode_trees
 from volary.fraud.model.trained_frauds import compute_fraud_fingerprints, find_trained_frauds
 from volary.fraud.model.trees import TreeModel
-from volary.model_origin import ADAPTATION_KEY, SHARED_PREFIX, derive_adapted_metadata, read_model_file
+from volary.model_origin import (
+    ADAPTATION_KEY,
+    SHARED_PREFIX,
+    derive_adapted_metadata,
+    encode_adapted_file,
+    read_model_file,
+)
 from volary.protocol.errors import InputError
-from volary.tensor_files import APPLICATION_KEY, encode_tensors, select_prefixed
+from volary.tensor_files import APPLICATION_KEY, select_prefixed
 from volary.trainer.pytorch import convert_to_array, list_tensors, read_shared_tensors, write_shared_tensors
 from volary.trainer.torch_modules import find_tensors, remove_distributed_wrapper
 
@@ -130,7 +136,7 @@ def adapt_model(
     tensors[_COLUMN_COUNTS_TENSOR] = np.array(_count_columns(trained.dataset))
     metadata = derive_adapted_metadata(Path(model_path), file.metadata)
     metadata[ADAPTATION_KEY] = msgspec.json.encode(AdaptationMetadata(blend=blend)).decode()
-    write_file_atomically(Path(output_path), encode_tensors(tensors, metadata))
+    write_file_atomically(Path(output_path), encode_adapted_file(tensors, metadata))
     auprcs = map(records.measure_auprc, [*scores, blend.compute_scores(scores)])
     return dict(zip((*COMPONENT_NAMES, "adapted"), auprcs, strict=True))
 

@@ -28,7 +28,7 @@ from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.trees import TREE_DEPTH, encode_tree_features
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
-from volary.model_origin import read_model_file
+from volary.model_origin import encode_adapted_file, read_model_file
 from volary.operations.model_files import load_initial_model
 
 PATTERNS = ("common", "foreign", "own")
@@ -190,9 +190,33 @@ def test_damaged_trees_are_refused(directory, tmp_path):
     file = read_model_file(directory / "adapted")
     changes = {"trees/feature_indices": 99 + file.tensors["trees/feature_indices"], "trees/thresholds": np.zeros(3)}
     for name, tensor in changes.items():
-        safetensors.numpy.save_file(file.tensors | {name: tensor}, tmp_path / "damaged", file.metadata)
+        (tmp_path / "damaged").write_bytes(encode_adapted_file(file.tensors | {name: tensor}, file.metadata))
         with pytest.raises(InputError, match=name.removeprefix("trees/")):
             Scorer(tmp_path / "damaged")
+
+
+@pytest.mark.parametrize("name", ["fine_tuned/layer1.weight", "trees/leaf_values"])
+def test_changed_weights_of_the_bank_are_refused(directory, tmp_path, name):
+    file = read_model_file(directory / "adapted")
+    safetensors.numpy.save_file(file.tensors | {name: 1.5 * file.tensors[name]}, tmp_path / "changed", file.metadata)
+    with pytest.raises(InputError, match="adaptation_hash"):
+        Scorer(tmp_path / "changed")
+
+
+def test_baseline_is_not_compared_on_its_training_records(directory):
+    data_path = directory / "bank.parquet"
+    with pytest.raises(InputError, match="own LightGBM has trained on"):
+        run_command("compare", data_path, directory / "shared", "--training-data", data_path)
+
+
+def test_figures_of_a_score_column_do_not_depend_on_its_offset_or_on_the_held_out_share(directory, tmp_path):
+    """Each day has about 43 frauds, so a perfect score has that precision at 100 a day."""
+    columns = generate_columns(1, ["common"], fraud_rate=0.1)
+    pq.write_table(pa.table(columns | {"current": 1e9 + columns["is_fraud"]}), tmp_path / "bank.parquet")
+    arguments = ["compare", tmp_path / "bank.parquet", directory / "shared", "--score-column", "current", "--json"]
+    metrics = json.loads(run_command(*arguments, *TIME_OPTIONS))["models"]["column current"]
+    assert metrics["auprc"]["value"] == 1
+    assert metrics["daily_precision"]["value"] == pytest.approx(0.43, abs=0.07)
 
 
 @pytest.mark.parametrize("has_training_data", [False, True])

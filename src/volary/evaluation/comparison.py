@@ -41,7 +41,7 @@ class ComparedRecords:
 
 
 def compare_models(
-    scores_by_model: Mapping[str, FloatArray], records: ComparedRecords, alert_rate: float, daily_alert_count: int
+    scores_by_model: Mapping[str, FloatArray], records: ComparedRecords, alert_rate: float, daily_alert_count: float
 ) -> dict[str, ModelMetrics]:
     """`alert_rate` is the share of all records that is flagged. Tied records share the remaining alerts equally."""
     metrics: dict[str, ModelMetrics] = {}
@@ -109,7 +109,7 @@ def _estimate_mean(values: Float64Array, weights: Float64Array) -> Estimate:
     return _summarize_replicates(np.array(means))
 
 
-def _estimate_daily_precision(scores: FloatArray, records: ComparedRecords, alert_count: int) -> Estimate | None:
+def _estimate_daily_precision(scores: FloatArray, records: ComparedRecords, alert_count: float) -> Estimate | None:
     if records.days is None:
         return None
     order = np.argsort(records.days, kind="stable")

@@ -18,8 +18,7 @@ from volary.fraud.model.trained_frauds import compute_fraud_fingerprints
 from volary.fraud.model.trees import TreeModel
 from volary.fraud.scoring.calibration import CALIBRATION_KEY
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
-from volary.model_origin import ADAPTATION_KEY, derive_adapted_metadata
-from volary.tensor_files import encode_tensors
+from volary.model_origin import ADAPTATION_KEY, derive_adapted_metadata, encode_adapted_file
 
 T = TypeVar("T")
 
@@ -43,7 +42,7 @@ class Adaptation(NamedTuple):
     """Those of `measure_model`."""
 
     def encode_file(self) -> bytes:
-        return encode_tensors(self.model.tensors, self.metadata)
+        return encode_adapted_file(self.model.tensors, self.metadata)
 
 
 def adapt_file(

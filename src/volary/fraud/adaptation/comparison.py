@@ -3,27 +3,37 @@
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.evaluation.blending import Float64Array
 from volary.evaluation.comparison import ComparedRecords, ModelMetrics, compare_models
 from volary.fraud.adaptation.boosting import train_trees
 from volary.fraud.adaptation.records import sample_records
 from volary.fraud.evaluation.final_labels import find_final_labels
-from volary.fraud.input.dataset import Dataset, Label
-from volary.fraud.input.holdout import MISSING_TIME, HoldoutSplit, RecordKeys, compute_fingerprints
+from volary.fraud.input.dataset import Label, allocate_dataset, concatenate_datasets
+from volary.fraud.input.holdout import (
+    MISSING_TIME,
+    WINDOW_RESERVED_SHARE,
+    HoldoutSplit,
+    RecordKeys,
+    compute_fingerprints,
+)
 from volary.fraud.input.range_check import RangeCheck
 from volary.fraud.input.record_times import select_time_column
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import SourcedBatch, stream_sourced_batches
 from volary.fraud.input.timestamps import MINUTES_PER_DAY
 from volary.fraud.model.network import Floats
-from volary.fraud.model.trained_frauds import TrainedFraudCheck
+from volary.fraud.model.trained_frauds import TrainedFraudCheck, compute_fraud_fingerprints, find_trained_frauds
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
 from volary.protocol.errors import InputError
+
+T = TypeVar("T", bound=np.floating)
 
 BASELINE_NAME = "own LightGBM"
 
@@ -55,41 +65,59 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
     training_records = sample_records(data, schema, rng)
     is_compared, records = _select_records(config, schema, None if options.training_path else training_records.split)
 
-    def map_records(schema: FeatureSchema, convert: Callable[[Dataset], Floats]) -> Floats:
+    def map_records(schema: FeatureSchema, convert: Callable[[SourcedBatch], NDArray[T]]) -> NDArray[T]:
         differing_columns = [name for name in config.differing_columns if name in schema.numeric_columns]
         batches = stream_sourced_batches(config.path, schema, config, True)
         checked_batches = RangeCheck(schema, differing_columns).check_batches(config.path, batches)
         return _map_selected_records(checked_batches, is_compared, convert)
 
-    def read_column(name: str) -> Floats:
+    def read_column(name: str) -> Float64Array:
         try:
             column_schema = FeatureSchema(numeric_columns=(name,), label_column=schema.label_column)
         except ValueError as error:
             raise InputError(f"{name!r} is the label column") from error
-        return map_records(column_schema, lambda dataset: dataset.numeric[:, 0])
+        return map_records(column_schema, lambda batch: batch.numbers[0])
 
     def score_records(path: Path, scorer: Scorer) -> Floats:
         trained_check = TrainedFraudCheck(path, scorer.model)
-        scores = map_records(scorer.schema, lambda dataset: scorer.score_dataset(trained_check.add_records(dataset)))
+        scores = map_records(
+            scorer.schema, lambda batch: scorer.score_dataset(trained_check.add_records(batch.dataset))
+        )
         trained_check.raise_problem()
         return scores
 
+    def score_baseline() -> Floats:
+        trees, frauds = train_trees(training_records, rng), [allocate_dataset(schema, 0)]
+
+        def score_batch(batch: SourcedBatch) -> Floats:
+            frauds.append(batch.dataset.select_rows(batch.dataset.labels))
+            return trees.compute_scores(batch.dataset)
+
+        scores, trained = map_records(schema, score_batch), compute_fraud_fingerprints(training_records.training)
+        if share := find_trained_frauds(np.sort(trained), concatenate_datasets(frauds)):
+            raise InputError(f"{BASELINE_NAME} has trained on {share:.0%} of these frauds; compare on newer records")
+        return scores
+
     scores = {str(path): score_records(path, scorer) for path, scorer in scorers.items()}
-    scores[BASELINE_NAME] = map_records(schema, train_trees(training_records, rng).compute_scores)
+    scores[BASELINE_NAME] = score_baseline()
     if options.score_column:
-        scores[f"column {options.score_column}"] = read_column(options.score_column)
+        scores[f"column {options.score_column}"] = _convert_to_ranks(read_column(options.score_column))
     if options.amount_column:
-        records = ComparedRecords(
-            records.labels, np.sinh(read_column(options.amount_column), dtype=float), records.days
-        )
+        records = ComparedRecords(records.labels, read_column(options.amount_column), records.days)
+    compared_share = 1.0 if options.training_path else WINDOW_RESERVED_SHARE  # Of each day's records.
     return Comparison(
         split="none" if options.training_path else "time" if training_records.is_split_by_time else "random",
         record_count=len(records.labels),
         fraud_count=int(records.labels.sum()),
         alert_rate=options.alert_rate,
         daily_alert_count=options.daily_alert_count,
-        models=compare_models(scores, records, options.alert_rate, options.daily_alert_count),
+        models=compare_models(scores, records, options.alert_rate, compared_share * options.daily_alert_count),
     )
+
+
+def _convert_to_ranks(values: Float64Array) -> Floats:
+    """Values that differ only beyond the precision of float32 must not tie. NaN stays NaN."""
+    return np.where(np.isnan(values), np.nan, np.unique(values, return_inverse=True)[1]).astype(np.float32)
 
 
 def _select_records(
@@ -108,19 +136,20 @@ def _select_records(
     if split is None:
         is_compared = find_final_labels(times, labels, config.label_maturity_days)
     times, labels = times[is_compared], labels[is_compared]
-    # A random split holds out a part of each day, whose highest scores are not the day's.
+    # A random split holds out too small a part of each day to stand for it.
     has_days = (times != MISSING_TIME).all() and (split is None or split.window is not None)
     return is_compared, ComparedRecords(labels == Label.FRAUD, None, times // MINUTES_PER_DAY if has_days else None)
 
 
 def _map_selected_records(
-    batches: Iterable[SourcedBatch], is_selected: NDArray[np.bool_], convert: Callable[[Dataset], Floats]
-) -> Floats:
-    parts, end = [np.empty(0, np.float32)], 0
+    batches: Iterable[SourcedBatch], is_selected: NDArray[np.bool_], convert: Callable[[SourcedBatch], NDArray[T]]
+) -> NDArray[T]:
+    parts: list[NDArray[Any]] = [np.empty(0, np.float32)]
+    end = 0
     for batch in batches:
         start, end = end, end + len(batch.labels)
         if end <= len(is_selected):
-            parts.append(convert(batch.dataset.select_rows(is_selected[start:end])))
+            parts.append(convert(batch.select_rows(is_selected[start:end])))
     if end != len(is_selected):
         raise InputError(f"the files had {len(is_selected)} records and now have {end}; run the command again")
     return np.concatenate(parts)

@@ -130,10 +130,12 @@ class SourcedBatch(NamedTuple):
     dataset: Dataset
     labels: Labels
     times: Times
+    numbers: list[NDArray[np.float64]]
+    """The numeric columns before `compress_numbers`, which rounds them to about six digits."""
 
     def select_rows(self, rows: RowSelection) -> "SourcedBatch":
-        dataset = self.dataset.select_rows(rows)
-        return SourcedBatch(self.path, self.row_numbers[rows], dataset, self.labels[rows], self.times[rows])
+        dataset, numbers = self.dataset.select_rows(rows), [column[rows] for column in self.numbers]
+        return SourcedBatch(self.path, self.row_numbers[rows], dataset, self.labels[rows], self.times[rows], numbers)
 
 
 def stream_dataset(
@@ -240,7 +242,8 @@ def stream_file(
         for name, counter in counters.items():
             if options.timestamp_format is None:
                 counter.add_values(batch.columns[name])
-        records = SourcedBatch(path, batch.row_numbers, dataset, labels, times)
+        numbers = [columns[name] for name in schema.numeric_columns]
+        records = SourcedBatch(path, batch.row_numbers, dataset, labels, times, numbers)
         if deferred is not None:  # It was not the file's last row.
             yield deferred[0]
             deferred = None

@@ -216,7 +216,7 @@ class RecordCache:
         batches: list[SourcedBatch] = []
         for batch in file_batches:
             on_batch()
-            batches.append(batch)
+            batches.append(batch._replace(numbers=[]))  # They would triple the memory of a group.
             if sum(len(batch.labels) for batch in batches) >= max_row_count:
                 yield batches
                 batches = []
