@@ -88,6 +88,8 @@ class ScheduledMetadataStore:
     async def read(self, prefixes, *, after_revision=0, barrier=False):
         return await self._network.call_remote(lambda _: self._read_entries(after_revision, barrier))
 
+    read_locally = read
+
     def _read_entries(self, after_revision, barrier):
         revision = len(self._revisions) - 1
         if not barrier and self._rng.random() < self.stale_read_probability:

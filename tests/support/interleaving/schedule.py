@@ -264,7 +264,7 @@ class Schedule:
             self.checker.check_outcome(await replica.outcomes.find_outcome(update_id), initial_progress)
 
     async def _advance_chain(self, replica):
-        await replica.ledger.refresh(barrier=False)
+        await replica.ledger.refresh_locally()
         await replica.advance_chain()
 
     async def _poll_ledger(self, replica):

@@ -5,8 +5,9 @@ decision relied on. A lost comparison returns False; an outage raises Unavailabl
 Submits never write a key that seals or commits compare, so neither can starve the other.
 """
 
+import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence, Set
+from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 
 import msgspec
 
@@ -44,11 +45,19 @@ from volary.store.ledger.view import (
     LostRevocations,
     StepCertificate,
     VoterRemoval,
+    decode_inbox_entry,
     encode_versioned,
     require_version_at_least,
     require_version_at_most,
 )
-from volary.store.metadata.interface import MAX_BATCH_SIZE, MetadataStore, RevisionEquals, Transaction, ValueCompare
+from volary.store.metadata.interface import (
+    MAX_BATCH_SIZE,
+    MetadataStore,
+    ReadResult,
+    RevisionEquals,
+    Transaction,
+    ValueCompare,
+)
 
 INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
@@ -77,6 +86,8 @@ class Ledger:
         self._load_roster = load_roster
         self._evaluation_verifier = evaluation_verifier
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
+        self._local_reads = Batcher(self._read_local_changes, concurrency=1, max_batch_size=2**31)
+        self._view_lock = asyncio.Lock()
         self._inbox_writes = Batcher(
             self._write_inbox_batch,
             concurrency=INBOX_WRITE_CONCURRENCY,
@@ -94,12 +105,32 @@ class Ledger:
         """Monotonic time of that read."""
 
     async def close(self) -> None:
-        await self._reads.close()
-        await self._inbox_writes.close()
+        for queue in (self._reads, self._local_reads, self._inbox_writes):
+            await queue.close()
 
     async def refresh(self, *, barrier: bool = True) -> LedgerView:
         """With `barrier`, the returned view reflects every write that completed before the call."""
         return await self._reads.enqueue(barrier)
+
+    async def refresh_locally(self) -> LedgerView:
+        """Advance the view to the local member's revision. It takes no round trip, and proves nothing about its age."""
+        return await self._local_reads.enqueue(None)
+
+    async def follow_step(self) -> None:
+        """Apply a seal or a commit as soon as the local member has it. A read from a quorum takes two round trips."""
+        if self.view.is_sealed or self.view.can_seal():
+            changes = await self._metadata.read_locally([HEAD_KEY, SEAL_KEY], after_revision=self.view.revision)
+            if any(entry.revision > self.view.revision for entry in changes.entries):
+                await self.refresh_locally()
+
+    async def find_inbox_entries(self, trainers_by_id: Mapping[str, str]) -> dict[str, InboxEntry]:
+        """Return, by update ID, the entries that are pending in the view, or that the local member applied after it."""
+        entries = {name: self.view.pending[name] for name in trainers_by_id if name in self.view.pending}
+        if keys := [INBOX_PREFIX + trainer for name, trainer in trainers_by_id.items() if name not in entries]:
+            prefixes = keys if len(keys) <= MAX_BATCH_SIZE else [INBOX_PREFIX]
+            changes = await self._metadata.read_locally(prefixes, after_revision=self.view.revision)
+            entries |= {entry.update.update_id: entry for entry in map(decode_inbox_entry, changes.entries)}
+        return entries
 
     async def reload(self) -> LedgerView:
         """Read everything again. Needed after the local member was replaced, since revisions may have been reused."""
@@ -110,15 +141,7 @@ class Ledger:
         start_time, is_reload = time.monotonic(), self._needs_reload and any(barriers)
         view = LedgerView(self.unreachable_ids) if is_reload else self.view
         changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
-        if changes.revision > view.revision:
-            hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
-            rosters = {name: await self._load_roster(name) for name in hashes}
-            if verifier := self._evaluation_verifier:
-                view.apply_changes(await verifier.filter_changes(changes), rosters)
-                verifier.observe_view(view)
-            else:
-                view.apply_changes(changes, rosters)
-            self.changed.notify_all()
+        await self._apply_changes(view, changes)
         if is_reload:
             self.view, self._needs_reload = view, False
         has_gap = view.is_initialized and time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS
@@ -127,10 +150,31 @@ class Ledger:
         self.view_time, self.refresh_time = start_time, time.monotonic()
         return [self.view] * len(barriers)
 
+    async def _read_local_changes(self, requests: list[None]) -> list[LedgerView]:
+        if not self._needs_reload:  # The reloaded view must not be older than the one that it replaces.
+            view = self.view
+            changes = await self._metadata.read_locally([KEY_PREFIX], after_revision=view.revision)
+            await self._apply_changes(view, changes)
+        return [self.view] * len(requests)
+
+    async def _apply_changes(self, view: LedgerView, changes: ReadResult) -> None:
+        """A concurrent read may have advanced `view` since that of `changes` began. Keys are never deleted."""
+        async with self._view_lock:
+            if changes.revision <= view.revision:
+                return
+            changes = ReadResult(changes.revision, [item for item in changes.entries if item.revision > view.revision])
+            hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
+            rosters = {name: await self._load_roster(name) for name in hashes}
+            if verifier := self._evaluation_verifier:
+                view.apply_changes(await verifier.filter_changes(changes), rosters)
+                verifier.observe_view(view)
+            else:
+                view.apply_changes(changes, rosters)
+            self.changed.notify_all()
+
     async def _write(self, comparisons: Sequence[RevisionEquals | ValueCompare], *puts: tuple[str, bytes]) -> bool:
         [revision] = await self._metadata.transact([Transaction(comparisons, puts)])
-        await self.refresh(barrier=revision is None)
-        if revision is not None and self.view.revision < revision:
+        if revision is None or (await self.refresh_locally()).revision < revision:
             await self.refresh()
         return revision is not None
 

@@ -139,6 +139,15 @@ def _decode_versioned(entry: Entry, value_type: type[T]) -> T:
     return decode_object(entry.value[_VERSION_SIZE:], value_type)
 
 
+def decode_inbox_entry(entry: Entry) -> InboxEntry:
+    value = decode_object(entry.value, InboxValue)
+    update = BufferEntry(value.update_id, entry.key.removeprefix(INBOX_PREFIX), value.base_version)
+    header = value.header
+    if header and (compute_update_id(header), header.base_version) != (value.update_id, value.base_version):
+        header = None
+    return InboxEntry(update, value.sequence, entry.revision, header)
+
+
 class LedgerView:
     """Before the first revision is applied, `head.version` is -1 and only `revision` is meaningful."""
 
@@ -250,14 +259,9 @@ class LedgerView:
 
     def _apply_inbox_entry(self, entry: Entry) -> str:
         """Return the update's ID."""
-        trainer = entry.key.removeprefix(INBOX_PREFIX)
-        value = decode_object(entry.value, InboxValue)
-        update = BufferEntry(value.update_id, trainer, value.base_version)
-        header = value.header
-        if header and (compute_update_id(header), header.base_version) != (value.update_id, value.base_version):
-            header = None
-        self.inbox[trainer] = self.pending[value.update_id] = InboxEntry(update, value.sequence, entry.revision, header)
-        return value.update_id
+        update = (decoded := decode_inbox_entry(entry)).update
+        self.inbox[update.trainer] = self.pending[update.update_id] = decoded
+        return update.update_id
 
     def _apply_singleton(self, entry: Entry, rosters: Mapping[str, Roster]) -> None:
         self._key_revisions[entry.key] = entry.revision

@@ -77,13 +77,21 @@ class EtcdMetadataStore:
         barrier_revision = await self._gateway.commit_barrier() if barrier else 0
         if barrier and barrier_revision <= after_revision:
             return ReadResult(barrier_revision, [])
-        options = {"min_mod_revision": after_revision + 1, "serializable": barrier}
+        result = await self._read_ranges(prefixes, after_revision, is_local=barrier)
+        if result.revision < barrier_revision:
+            raise UnavailableError(f"etcd restarted at revision {result.revision} < {barrier_revision}")
+        return result
+
+    async def read_locally(self, prefixes: Sequence[str], *, after_revision: int = 0) -> ReadResult:
+        self._check_available()
+        return await self._read_ranges(prefixes, after_revision, is_local=True)
+
+    async def _read_ranges(self, prefixes: Sequence[str], after_revision: int, is_local: bool) -> ReadResult:
+        options = {"min_mod_revision": after_revision + 1, "serializable": is_local}
         ranges = [{"key": start, "range_end": end, **options} for start, end in compute_key_ranges(prefixes)]
         # Without any operation etcd would answer without contacting a quorum.
         request = {"success": [{"request_range": item} for item in ranges or [{"key": b"\0", **options}]]}
         response = await self._gateway.call("kv/txn", request, _ReadResponse)
-        if response.header.revision < barrier_revision:
-            raise UnavailableError(f"etcd restarted at revision {response.header.revision} < {barrier_revision}")
         entries = [
             Entry(item.key.decode(), item.value, item.mod_revision)
             for operation in response.responses

@@ -64,4 +64,7 @@ class MetadataStore(Protocol):
         the call. Without it the result may be old, but it still requires contact with a quorum.
         """
 
+    async def read_locally(self, prefixes: Sequence[str], *, after_revision: int = 0) -> ReadResult:
+        """Like `read`, without a round trip to another member. Every entry is committed, but may be of any age."""
+
     async def close(self) -> None: ...

@@ -52,6 +52,8 @@ class SqliteMetadataStore:
     async def read(self, prefixes: Sequence[str], *, after_revision: int = 0, barrier: bool = False) -> ReadResult:
         return await self._run_atomically("BEGIN", lambda: self._select_entries(prefixes, after_revision))
 
+    read_locally = read
+
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True

@@ -7,7 +7,7 @@ needs a read from the ledger's quorum that began after the request. Of the chain
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -30,7 +30,7 @@ from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcome_trees import OutcomeTrees
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
-from volary.store.ledger.view import LedgerView
+from volary.store.ledger.view import InboxEntry, LedgerView
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.quorum.verdicts import Answers, Statement, Verdict
@@ -49,6 +49,19 @@ def describe_state(view: LedgerView, nonce: str) -> StateStatement:
 
 def _to_verdict(is_true: bool) -> Verdict:
     return Verdict.CONFIRMED if is_true else Verdict.REFUTED
+
+
+def _get_subject_version(statement: Statement) -> int | None:
+    """Return the version of a statement that stays true, and None for one that needs a current view."""
+    match statement:
+        case (
+            HeadStatement(nonce="", version=version)
+            | OutcomeStatement(outcome=Outcome(version=int(version)))
+            | StepStatement(version=version)
+        ):
+            return version
+        case _:
+            return None
 
 
 def _decode_statement(body: bytes) -> Statement:
@@ -80,19 +93,18 @@ class Confirmations:
     async def answer_statements(self, bodies: Sequence[bytes]) -> Answers:
         """Raise IntegrityError if a body is no statement."""
         statements = list(map(_decode_statement, bodies))
-        if any(map(self._needs_refresh, statements)):
-            await self.ledger.refresh(barrier=False)
+        entries = await self.ledger.find_inbox_entries(
+            {item.update_id: item.trainer for item in statements if isinstance(item, Acknowledgement)}
+        )
         # An acknowledgement need not wait while a new version is indexed.
-        if not all(self._is_pending(statement) for statement in statements):
-            try:
-                await self.chain_verifier.verify_head()
-            except RETRYABLE_ERRORS as error:
-                logger.warning("cannot sign: %s", error)
-                raise
+        if others := [
+            item for item in statements if not (isinstance(item, Acknowledgement) and item.update_id in entries)
+        ]:
+            await self._catch_up(others)
         if any(isinstance(statement, StepStatement | ModelStatement | EvaluationStatement) for statement in statements):
-            verdicts = await asyncio.gather(*map(self._wait_for_verdict, statements))
+            verdicts = await asyncio.gather(*(self._wait_for_verdict(statement, entries) for statement in statements))
         else:
-            verdicts = [await self._check_statement(statement) for statement in statements]
+            verdicts = [await self._check_statement(statement, entries) for statement in statements]
         confirmed_bodies = [
             body for body, verdict in zip(bodies, verdicts, strict=True) if verdict is Verdict.CONFIRMED
         ]
@@ -108,34 +120,41 @@ class Confirmations:
         epoch = self.ledger.view.control.epoch
         return ModelStatement(epoch, self.genesis_hash, snapshot.version, manifest_hash, snapshot.model_hash)
 
-    def _needs_refresh(self, statement: Statement) -> bool:
-        """A read from the ledger's quorum costs a round trip and a scan of every key."""
-        match statement:
-            case HeadStatement(nonce="", version=version) | OutcomeStatement(outcome=Outcome(version=int(version))):
-                return version > self.ledger.view.head.version
-            case _:
-                return not self._is_pending(statement)
+    async def _catch_up(self, statements: Sequence[Statement]) -> None:
+        """A read from the ledger's quorum costs two round trips, so it is skipped if the local member suffices."""
+        is_lasting = None not in map(_get_subject_version, statements)
+        # A seal may have been amended, which keeps its version.
+        if is_lasting and any(isinstance(item, StepStatement) or self._is_ahead(item) for item in statements):
+            await self.ledger.refresh_locally()
+        if not is_lasting or any(map(self._is_ahead, statements)):
+            await self.ledger.refresh(barrier=False)
+        try:
+            await self.chain_verifier.verify_head()
+        except RETRYABLE_ERRORS as error:
+            logger.warning("cannot sign: %s", error)
+            raise
 
-    def _is_pending(self, statement: Statement) -> bool:
-        return isinstance(statement, Acknowledgement) and statement.update_id in self.ledger.view.pending
+    def _is_ahead(self, statement: Statement) -> bool:
+        newest = self.ledger.view.seal if isinstance(statement, StepStatement) else self.ledger.view.head
+        return (_get_subject_version(statement) or 0) > newest.version
 
-    async def _wait_for_verdict(self, statement: Statement) -> Verdict:
+    async def _wait_for_verdict(self, statement: Statement, entries: Mapping[str, InboxEntry]) -> Verdict:
         try:
             async with asyncio.timeout(_HOLD_SECONDS):
-                return await self._check_statement(statement)
+                return await self._check_statement(statement, entries)
         except TimeoutError:
             return Verdict.PENDING
         except RETRYABLE_ERRORS:
             return Verdict.UNKNOWN
 
-    async def _check_statement(self, statement: Statement) -> Verdict:
+    async def _check_statement(self, statement: Statement, entries: Mapping[str, InboxEntry] = {}) -> Verdict:
         if statement.epoch != self.ledger.view.control.epoch:
             return Verdict.REFUTED
         match statement:
             case HeadStatement():
                 return self._check_head(statement)
             case Acknowledgement():
-                return await self._check_acknowledgement(statement)
+                return await self._check_acknowledgement(statement, entries.get(statement.update_id))
             case OutcomeStatement():
                 return await self._check_outcome(statement.outcome, statement.min_version)
             case CheckpointStatement():
@@ -168,10 +187,10 @@ class Confirmations:
             return verdict
         return _to_verdict(head.outcome_root == self.outcome_trees.get_tree(head.version).root)
 
-    async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> Verdict:
+    async def _check_acknowledgement(self, acknowledgement: Acknowledgement, entry: InboxEntry | None) -> Verdict:
         """The update's ID covers `sequence` and `base_version`, which the chain's index does not hold."""
         update_id = acknowledgement.update_id
-        if entry := self.ledger.view.pending.get(update_id):
+        if entry := entry or self.ledger.view.pending.get(update_id):
             fields = entry.update.trainer, entry.sequence, entry.update.base_version
             if acknowledgement != Acknowledgement(acknowledgement.epoch, update_id, *fields):
                 return Verdict.REFUTED

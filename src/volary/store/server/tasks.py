@@ -29,6 +29,7 @@ from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.server.replica import Replica
 
 POLL_INTERVAL = 0.1
+STEP_POLL_INTERVAL = 0.025
 REPAIR_INTERVAL = 2.0
 EVALUATION_INTERVAL = 1.0
 RETENTION_INTERVAL = 3.0
@@ -92,7 +93,11 @@ class ReplicaTasks:
         ]
         if replica.supervisor is not None:
             placement = LeaderPlacement(replica.list_replica_health, replica.supervisor.transfer_leadership)
-            loops += [replica.supervisor.run(), run_periodically(placement.resign_if_slow, POLL_INTERVAL)]
+            loops += [
+                replica.supervisor.run(),
+                run_periodically(placement.resign_if_slow, POLL_INTERVAL),
+                run_periodically(self._when_ready(replica.ledger.follow_step), STEP_POLL_INTERVAL),
+            ]
         tasks = list(map(asyncio.ensure_future, loops))
         try:
             await asyncio.gather(*tasks)
