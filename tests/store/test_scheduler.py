@@ -49,8 +49,10 @@ async def test_rule_version_rises_once_a_majority_is_upgraded(
     assert (ledger.replace_rule_version if is_sealed else committer.seal_buffer).called == is_write_expected
 
 
-@pytest.mark.parametrize("is_fetching", [False, True])
-async def test_spare_signer_starts_at_once_if_a_signer_lacks_payloads(monkeypatch, is_fetching):
+@pytest.mark.parametrize(("is_fetching", "is_step_long"), [(False, False), (True, False), (False, True)])
+async def test_spare_signer_starts_at_once_if_a_signer_lacks_payloads_or_steps_are_long(
+    monkeypatch, is_fetching, is_step_long
+):
     monkeypatch.setattr(scheduler, "SPARE_SIGNER_DELAY_SECONDS", 600)
     monkeypatch.setattr(scheduler, "STEP_STAGGER_SECONDS", 600)
     names = rank_candidates([f"store{index}" for index in range(5)], "8")
@@ -69,5 +71,6 @@ async def test_spare_signer_starts_at_once_if_a_signer_lacks_payloads(monkeypatc
         is_sealed=True,
         can_seal=lambda: False,
     )
-    await scheduler.CommitScheduler(AsyncMock(view=view), committer := AsyncMock(), lambda: replicas).advance_chain()
-    assert committer.compute_sealed_buffer.called == is_fetching
+    committer = AsyncMock(last_step_seconds=scheduler.LONG_STEP_SECONDS * (2 if is_step_long else 0.5))
+    await scheduler.CommitScheduler(AsyncMock(view=view), committer, lambda: replicas).advance_chain()
+    assert committer.compute_sealed_buffer.called == (is_fetching or is_step_long)

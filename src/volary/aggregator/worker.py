@@ -17,6 +17,7 @@ from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import decode_roster
+from volary.protocol.storage import StepContext
 from volary.protocol.update import UpdateHeader, decode_envelope, decode_pieces
 
 BlobReader: TypeAlias = Callable[[BlobKind, Sequence[str]], Awaitable[Sequence[Buffer]]]
@@ -73,6 +74,15 @@ async def create_step_input(
         parent_delta=await _read_parent_delta(parent, seal, read_blobs) if headers else b"",
         rebased_versions={name: header.rebased_version for name, header in headers.items()},
     )
+
+
+async def create_context_input(
+    context: StepContext, headers: Mapping[str, UpdateHeader], payloads: Mapping[str, Payload]
+) -> StepInput:
+    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[Buffer]:
+        return [context.blobs[name] for name in names]
+
+    return await create_step_input(context.buffer, headers, payloads, read_blobs)
 
 
 def _compute_record_salt(parent_record: VersionRecord, headers: Mapping[str, UpdateHeader]) -> str:

@@ -15,7 +15,7 @@ from volary.protocol.encoding import Hash, compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.storage import HOLD_SECONDS, StepCall, StepProgress
 from volary.storage.slice_log import SliceLog
-from volary.storage.step_process import StepChild, StepStart
+from volary.storage.step_process import StepChild, StepStart, start_child
 
 IDLE_SECONDS = 10.0
 """A session holds its slices in memory. A replica that comes back later has it computed again."""
@@ -23,6 +23,7 @@ _MAX_IDLE_CHILD_COUNT = 4
 _MIN_BUSY_UPDATE_COUNT = 256
 """A node that holds this many keeps a child ready for a takeover, since starting one takes a second."""
 _MAX_SMALL_OUTPUT_BYTES = 96 * 1024
+"""On average. Three holders send the outputs below this size, which takes less time than a further round trip."""
 
 logger = logging.getLogger(__name__)
 
@@ -79,7 +80,7 @@ class StepSessions:
 
     async def start_spare_child(self) -> None:
         if not self._idle_children and len(self._log) >= _MIN_BUSY_UPDATE_COUNT:
-            self._idle_children.append(await StepChild.start())
+            self._idle_children.append(await start_child())
 
     async def advance_step(self, replica_id: str, call: StepCall) -> StepProgress:
         """Wait up to HOLD_SECONDS for the outputs. Raise UnavailableError if the step has failed."""
@@ -94,8 +95,8 @@ class StepSessions:
             return StepProgress(len(session.input_hashes), [], [])
         hashes = session.output_hashes[index]
         outputs = [session.outputs[name] for name in set(hashes)]
-        small_outputs = [data for data in outputs if len(data) <= _MAX_SMALL_OUTPUT_BYTES]
-        return StepProgress(len(session.input_hashes), hashes, small_outputs)
+        is_small = sum(map(len, outputs)) <= _MAX_SMALL_OUTPUT_BYTES * len(hashes)
+        return StepProgress(len(session.input_hashes), hashes, outputs if is_small else [])
 
     def get_outputs(self, names: Sequence[str]) -> list[bytes]:
         """An output that no session has is omitted."""
@@ -118,15 +119,16 @@ class StepSessions:
 
     async def _run_session(self, session: _Session) -> None:
         try:
-            child = self._idle_children.pop() if self._idle_children else await StepChild.start()
+            child = self._idle_children.pop() if self._idle_children else await start_child()
             try:
                 session.error = await self._compute_rounds(session, child)
             finally:
-                if child.end_step() and len(self._idle_children) < _MAX_IDLE_CHILD_COUNT:
+                child.end_step()
+                if child.is_idle and len(self._idle_children) < _MAX_IDLE_CHILD_COUNT:
                     self._idle_children.append(child)
                 else:
                     await child.close()
-        except (asyncio.IncompleteReadError, OSError, RuntimeError, IntegrityError) as error:
+        except (OSError, IntegrityError) as error:
             session.error = repr(error)
         logger.warning("a step failed", extra={"error": session.error})
         session.changed.notify_all()

@@ -83,6 +83,7 @@ class Committer:
         self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
         self.is_fetching_payloads = False
+        self.last_step_seconds = 0.0
 
     async def seal_buffer(self, must_reject_revoked: bool = False) -> SealedBuffer | None:
         """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full.
@@ -180,7 +181,8 @@ class Committer:
                     return
             else:
                 response = await self._step_process.run_step(buffer)
-            fields = {"version": buffer.seal.version, "seconds": time.monotonic() - start_time}
+            self.last_step_seconds = time.monotonic() - start_time
+            fields = {"version": buffer.seal.version, "seconds": self.last_step_seconds}
             logger.info("step ended", extra={**fields, "is_sharded": is_sharded})
             if response.result is not None:
                 # The replica that commits then only asks whether this one has the delta, instead of sending it.
@@ -210,7 +212,7 @@ class Committer:
             return self._ledger.view.is_sealed and self._ledger.view.seal == buffer.seal
 
         try:
-            return StepResponse(await self._sharded_step.run_step(buffer, update_ids, is_sealed))
+            return await self._sharded_step.run_step(buffer, update_ids, is_sealed)
         except UnavailableError as error:
             if not is_sealed():
                 return None

@@ -15,6 +15,8 @@ SEAL_STAGGER_SECONDS = 0.3
 STEP_STAGGER_SECONDS = 3.0
 """Per rank among the ready replicas that are not slow. A failed one leaves the ranking after one missed heartbeat."""
 SPARE_SIGNER_DELAY_SECONDS = 3.0
+LONG_STEP_SECONDS = 1.5
+"""After a longer step, a spare signer starts the next one at once. It would otherwise join too late to help."""
 FOREIGN_RULE_TIMEOUT = 20.0
 """During an upgrade, how long a step of a later rule version is left to the replicas that run it."""
 
@@ -54,10 +56,11 @@ class CommitScheduler:
                 await self._ledger.replace_rule_version(view.seal, RULE_VERSION)
 
     def _is_needed_as_signer(self) -> bool:
-        """The first ranks of a quorum start together. The others join if the commit is late."""
+        """The first ranks of a quorum start together. The others join if the commit is late, or steps are long."""
         is_late = time.monotonic() - self._opportunity_time >= SPARE_SIGNER_DELAY_SECONDS
         is_in_quorum = self._get_rank() <= len(self._list_health()) // 2
-        return bool(self._ledger.view.roster.requires_certificates) and (is_in_quorum or is_late)
+        is_long = self._committer.last_step_seconds > LONG_STEP_SECONDS
+        return bool(self._ledger.view.roster.requires_certificates) and (is_in_quorum or is_late or is_long)
 
     def _is_overdue(self) -> bool:
         return time.monotonic() - self._opportunity_time >= FOREIGN_RULE_TIMEOUT

@@ -3,58 +3,31 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
-from volary.aggregation.step import StepResult, is_sliced, run_step
+from volary.aggregation.step import is_sliced
 from volary.aggregator.worker import create_step_input
-from volary.concurrency import map_concurrently
+from volary.concurrency import cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import Buffer, decode_object, encode_object
+from volary.protocol.encoding import Buffer, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.storage import StepContext
-from volary.protocol.update import UpdateHeader, compute_update_id
-from volary.store.commit.step_process import STEP_TIMEOUT
+from volary.protocol.update import UpdateHeader, decode_envelope
+from volary.store.commit.step_process import STEP_TIMEOUT, CombineRequest, StepProcess, StepResponse
+from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.shards.bundles import decode_bundle_envelope, select_pieces
 from volary.store.shards.nodes import StorageNodes
 from volary.store.shards.rounds import Rounds
 
 
-class _CombiningExchange:
-    """Connects the step's thread to the event loop."""
-
-    held_slices: Sequence[int] = ()
-
-    def __init__(self, rounds: Rounds, first_input: bytes) -> None:
-        self._rounds = rounds
-        self._next_input = first_input
-        self._loop = asyncio.get_running_loop()
-        self._round: asyncio.Task[list[bytes]] | None = None
-        self._is_closed = False
-
-    def close(self) -> None:
-        """Make the step's thread raise."""
-        self._is_closed = True
-        if self._round is not None:
-            self._round.cancel()
-
-    async def _run_round(self) -> list[bytes]:
-        if self._is_closed:
-            raise UnavailableError("the step was cancelled")
-        self._round = asyncio.current_task()
-        return await self._rounds.run_round(self._next_input)
-
-    def combine_partials(self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes]) -> bytes:
-        self._next_input = combine(asyncio.run_coroutine_threadsafe(self._run_round(), self._loop).result())
-        return self._next_input
-
-
 class ShardedStep:
-    def __init__(self, storage: StorageNodes, blobs: ReplicatedBlobs, thread_count: int) -> None:
+    def __init__(self, storage: StorageNodes, blobs: ReplicatedBlobs, ledger: Ledger, process: StepProcess) -> None:
         self._storage = storage
         self._blobs = blobs
-        self._thread_count = thread_count
+        self._ledger = ledger
+        self._process = process
 
     async def is_preferred(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> bool:
         """The step runs where most of its payloads are. Both ways give the same bytes."""
@@ -65,7 +38,7 @@ class ShardedStep:
 
     async def run_step(
         self, buffer: SealedBuffer, update_ids: Sequence[str], is_sealed: Callable[[], bool]
-    ) -> StepResult:
+    ) -> StepResponse:
         """`update_ids` are those whose payloads the step reads.
 
         Raise UnavailableError if too few nodes take part, or once `is_sealed()` is false: a replica that finished
@@ -78,22 +51,28 @@ class ShardedStep:
         except TimeoutError:
             raise UnavailableError(f"the step of version {buffer.seal.version} took over {STEP_TIMEOUT} s") from None
 
-    async def _run_rounds(self, rounds: Rounds, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResult:
-        # Each node has verified the trainers' signatures on these headers before it stored a slice.
-        encoded_headers, *_ = await rounds.run_round(encode_object(update_ids))
-        headers = {compute_update_id(header): header for header in decode_object(encoded_headers, list[UpdateHeader])}
-        if list(headers) != list(update_ids):
-            raise UnavailableError(f"the storage nodes sent other headers than those of version {buffer.seal.version}")
+    async def _run_rounds(self, rounds: Rounds, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse:
+        """The nodes read their slices while the context travels. They have verified each trainer's signature."""
+        known_headers = {name: entry.header for name, entry in self._ledger.view.pending.items()}
+        await rounds.run_round(encode_object(update_ids))
+        headers = {name: known_headers.get(name) or await self._read_header(name) for name in update_ids}
         blobs: dict[str, bytes] = {}
 
         async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[Buffer]:
             blobs.update({name: await self._blobs.read_blob(kind, name) for name in names})
             return [blobs[name] for name in names]
 
-        inputs = await create_step_input(buffer, headers, {name: {} for name in headers}, read_blobs)
-        exchange = _CombiningExchange(rounds, encode_object(StepContext(buffer, blobs)))
-        with contextlib.closing(exchange):
-            return await asyncio.to_thread(run_step, inputs, self._thread_count, exchange=exchange)
+        await create_step_input(buffer, headers, {}, read_blobs)
+        context = StepContext(buffer, blobs)
+        first_round = asyncio.create_task(rounds.run_round(encode_object(context)))
+        try:
+            return await self._process.combine_outputs(CombineRequest(context, headers), first_round, rounds.run_round)
+        finally:
+            await cancel_tasks([first_round])
+
+    async def _read_header(self, update_id: str) -> UpdateHeader:
+        """For an inbox entry of release 0.7.0."""
+        return decode_envelope(await self._blobs.read_blob(BlobKind.UPDATE, update_id))[0]
 
     async def _provide_slices(self, update_ids: Sequence[str], node_id: str, mask: int) -> None:
         """Slices come from other nodes, or from this replica if the update was uploaded to the replicas."""

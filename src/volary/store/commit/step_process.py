@@ -1,100 +1,108 @@
 """The aggregator beside a replica: a child process that computes steps from the local blob directory.
 
 It shares the replica's trust, and keeps the step's memory and interpreter lock away from request handling.
-Messages on its standard input and output are stored objects behind a length prefix. It exits at end of input.
+If the payloads are on storage nodes, it combines their outputs instead.
 """
 
 import asyncio
 import contextlib
 import itertools
-import signal
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import numpy as np
-from threadpoolctl import threadpool_limits
 
-from volary.aggregation.step import StepResult
-from volary.aggregator.worker import compute_version
-from volary.logs import configure_logging
+from volary.aggregation.step import StepResult, run_step
+from volary.aggregator.worker import compute_version, create_context_input
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import Buffer, decode_object, encode_object
+from volary.protocol.encoding import Buffer
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import SealedBuffer
+from volary.protocol.storage import StepContext
+from volary.protocol.update import UpdateHeader
 from volary.store.blobs.directory import BlobDirectory, read_blob_file
 from volary.store.blobs.payload_log import Location, read_envelope_into
+from volary.store.commit.child_process import ChildProcess, StepEndedError, prepare_child, receive_message, send_message
 
 STEP_TIMEOUT = 120.0
-LENGTH_SIZE = 4
 _MIN_THREADED_READ_SIZE = 128 * 1024
 
 
-class StepRequest(msgspec.Struct, frozen=True):
+class StepRequest(msgspec.Struct, frozen=True, tag="step"):
     buffer: SealedBuffer
     locations: dict[str, Location | None]
 
 
+class CombineRequest(msgspec.Struct, frozen=True, tag="combine"):
+    """Each later message of this step has one round's outputs."""
+
+    context: StepContext
+    headers: dict[str, UpdateHeader]
+
+
 class StepResponse(msgspec.Struct, frozen=True):
-    """Either a result, or the blobs that must be fetched first, or an error."""
+    """Either a result, or the blobs that must be fetched first, or an error, or the wish for a round's outputs."""
 
     result: StepResult | None = None
     missing_blobs: tuple[tuple[BlobKind, str], ...] = ()
     error: str | None = None
+    next_input: bytes | None = None
+    """The combination of the last round's outputs. Empty before the first round."""
 
 
 class _MissingBlobsError(Exception):
     """`args` holds (kind, name) pairs."""
 
 
-def encode_message(value: object) -> bytes:
-    data = encode_object(value)
-    return len(data).to_bytes(LENGTH_SIZE, "little") + data
-
-
-async def kill_process(process: asyncio.subprocess.Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        process.kill()
-    assert process.stdin is not None and process.stdout is not None
-    # Not `communicate`: under uvloop its write to the pipe of a dead child raises RuntimeError.
-    process.stdin.close()
-    with contextlib.suppress(OSError):
-        await process.stdout.read()
-    await process.wait()
-
-
 class StepProcess:
-    """Restarts the child whenever it fails, hangs or is interrupted in the middle of a step."""
+    """Restarts the child whenever it fails, hangs or is interrupted while it computes. No method is reentrant."""
 
     def __init__(self, directory: BlobDirectory, thread_count: int) -> None:
         self._payloads = directory.payloads
-        self._command = (sys.executable, "-P", "-m", __name__, str(directory.root), str(thread_count))
-        self._process: asyncio.subprocess.Process | None = None
+        self._arguments = (str(directory.root), str(thread_count))
+        self._child: ChildProcess | None = None
 
-    async def start(self) -> asyncio.subprocess.Process:
-        if self._process is None or self._process.returncode is not None:
-            pipe = asyncio.subprocess.PIPE
-            self._process = await asyncio.create_subprocess_exec(*self._command, stdin=pipe, stdout=pipe)
-        return self._process
+    async def start(self) -> ChildProcess:
+        if self._child is None or not self._child.is_idle:
+            await self.close()
+            self._child = await ChildProcess.start(__name__, *self._arguments)
+        return self._child
 
     async def close(self) -> None:
-        process, self._process = self._process, None
-        if process is not None:
-            await kill_process(process)
+        child, self._child = self._child, None
+        if child is not None:
+            await child.close()
 
     async def run_step(self, buffer: SealedBuffer) -> StepResponse:
-        """Not reentrant."""
-        process = await self.start()
+        child = await self.start()
         locations = {entry.update_id: self._payloads.find_location(entry.update_id) for entry in buffer.entries}
-        assert process.stdin is not None and process.stdout is not None
+        return await self._call_child(child, StepRequest(buffer, locations))
+
+    async def combine_outputs(
+        self,
+        request: CombineRequest,
+        first_outputs: Awaitable[list[bytes]],
+        run_round: Callable[[bytes], Awaitable[list[bytes]]],
+    ) -> StepResponse:
+        """`run_round` returns the outputs of every slice for the next input."""
+        child = await self.start()
+        try:
+            response = await self._call_child(child, request)
+            while response.next_input is not None:
+                outputs = await (run_round(response.next_input) if response.next_input else first_outputs)
+                response = await self._call_child(child, outputs)
+            return response
+        finally:
+            child.end_step()
+
+    async def _call_child(self, child: ChildProcess, message: object) -> StepResponse:
         try:
             async with asyncio.timeout(STEP_TIMEOUT):
-                process.stdin.write(encode_message(StepRequest(buffer, locations)))
-                length = int.from_bytes(await process.stdout.readexactly(LENGTH_SIZE), "little")
-                response = decode_object(await process.stdout.readexactly(length), StepResponse)
-        except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
+                response = await child.call(message, StepResponse)
+        except OSError as error:
             await self.close()
             raise UnavailableError(f"the step process failed: {type(error).__name__}") from error
         if response.error is not None:
@@ -137,16 +145,30 @@ def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepRes
         return StepResponse(error=str(error))
 
 
+class _CombiningExchange:
+    held_slices: Sequence[int] = ()
+    _next_input = b""
+
+    def combine_partials(self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes]) -> bytes:
+        send_message(StepResponse(next_input=self._next_input))
+        self._next_input = combine(receive_message(list[bytes]))
+        return self._next_input
+
+
+async def _combine_outputs(request: CombineRequest, thread_count: int) -> StepResponse:
+    inputs = await create_context_input(request.context, request.headers, {name: {} for name in request.headers})
+    return StepResponse(run_step(inputs, thread_count, exchange=_CombiningExchange()))
+
+
 def _serve_steps(root: Path, thread_count: int) -> None:
-    while length := int.from_bytes(sys.stdin.buffer.read(LENGTH_SIZE), "little"):
-        request = decode_object(sys.stdin.buffer.read(length), StepRequest)
-        sys.stdout.buffer.write(encode_message(_run_request(root, request, thread_count)))
-        sys.stdout.buffer.flush()
+    while True:
+        with contextlib.suppress(StepEndedError):
+            if isinstance(request := receive_message(StepRequest | CombineRequest), StepRequest):
+                send_message(_run_request(root, request, thread_count))
+            else:
+                send_message(asyncio.run(_combine_outputs(request, thread_count)))
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    configure_logging()
-    threadpool_limits(1)
+    prepare_child()
     _serve_steps(Path(sys.argv[1]), int(sys.argv[2]))

@@ -213,7 +213,7 @@ class Replica:
             self.list_replica_health,
             self.chain_verifier,
             self.certifier,
-            ShardedStep(self.storage, blobs, config.step_thread_count),
+            ShardedStep(self.storage, blobs, ledger, self.step_process),
         )
         self.confirmations: Confirmations = Confirmations(
             signer=self.signer,

@@ -85,7 +85,7 @@ class Rounds:
             self._start_workers()
             hashes = {index: name for index in self._slices if (name := self._find_agreed_hash(index))}
             missing = {name: index for index, name in hashes.items() if name not in self._outputs}
-            self._request_outputs(missing)
+            self._request_outputs(self._select_early_outputs() | missing)
             if len(hashes) < len(self._slices):
                 self._start_spare_workers([index for index in self._lag_start_times if index not in hashes])
             elif not missing:
@@ -100,6 +100,16 @@ class Rounds:
             if count >= AGREEMENT_COUNT:
                 return name
         return None
+
+    def _select_early_outputs(self) -> dict[str, int]:
+        """Return slices by the hash of their only vote. Such a transfer overlaps the wait for the second vote."""
+        return {
+            name: index
+            for index in self._slices
+            if len(self._votes[index]) == 1
+            for node_id, name in self._votes[index].items()
+            if name not in self._outputs and node_id not in self._slow_source_ids
+        }
 
     def _start_workers(self) -> None:
         """A node that takes over further slices computes them from the first input on."""

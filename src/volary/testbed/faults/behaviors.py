@@ -12,13 +12,13 @@ from collections import Counter
 from typing import Any
 from unittest import mock
 
-from volary.aggregation.sketches import SlicedSketches
 from volary.aggregator import recomputation
 from volary.aggregator.worker import compute_version
 from volary.client.relay_server import HOLD_SECONDS, RelayServer
 from volary.logs import configure_logging
 from volary.protocol.errors import Reason, RefusalError
 from volary.storage.step_process import StepChild
+from volary.store.shards.rounds import Rounds
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT
 from volary.testbed.scenario.faults import Kind
 
@@ -37,10 +37,10 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
     match Kind(kind):
         case Kind.CLOCK_SKEW:
             _skew_clock(float(value))
-        case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP if "storage" in arguments:
-            _stop_in_storage_step()
+        case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP if "aggregate" in arguments:
+            _stop_in_first_step()
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
-            (_stop_in_first_step if "aggregate" in arguments else _stop_in_sliced_step)()
+            _stop_in_third_round(StepChild if "storage" in arguments else Rounds)
         case Kind.ALTERING_RELAY:
             _alter_relayed_blobs()
         case Kind.WITHHOLDING_RELAY:
@@ -70,30 +70,19 @@ def _stop_in_first_step() -> None:
     patch.start()
 
 
-def _stop_in_sliced_step() -> None:
+def _stop_in_third_round(owner: type[Rounds | StepChild]) -> None:
     """The statistics of the slices have then been exchanged, and their cosines have not."""
+    run_round: Any = owner.run_round
+    round_counts = Counter[object]()
 
-    def stop_and_compare(*arguments: Any) -> Any:
-        patch.stop()
-        os.kill(os.getpid(), signal.SIGSTOP)
-        return SlicedSketches.submit_cosines(*arguments)
-
-    patch = mock.patch.object(SlicedSketches, "submit_cosines", stop_and_compare)
-    patch.start()
-
-
-def _stop_in_storage_step() -> None:
-    """The node has then answered for two rounds of a step, and has received the input of the third."""
-    run_round, round_counts = StepChild.run_round, Counter[StepChild]()
-
-    async def stop_and_run(child: StepChild, message: Any) -> Any:
-        round_counts[child] += 1
-        if round_counts[child] == 3:
+    async def stop_and_run(instance: object, message: Any) -> Any:
+        round_counts[instance] += 1
+        if round_counts[instance] == 3:
             patch.stop()
             os.kill(os.getpid(), signal.SIGSTOP)
-        return await run_round(child, message)
+        return await run_round(instance, message)
 
-    patch = mock.patch.object(StepChild, "run_round", stop_and_run)
+    patch = mock.patch.object(owner, "run_round", stop_and_run)
     patch.start()
 
 

@@ -1,0 +1,110 @@
+"""A child process that answers one message at a time, away from the parent's interpreter lock.
+
+Messages on its standard input and output are stored objects behind a length prefix. It exits at end of input.
+"""
+
+import asyncio
+import contextlib
+import signal
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Self, TypeVar
+
+from threadpoolctl import threadpool_limits
+
+from volary.logs import configure_logging
+from volary.protocol.encoding import append_object, decode_object
+
+T = TypeVar("T")
+
+_LENGTH_SIZE = 4
+
+
+class StepEndedError(Exception):
+    """In the child: the parent has sent None instead of the next round's message."""
+
+
+def _encode_message(value: object) -> bytearray:
+    data = append_object(bytearray(_LENGTH_SIZE), value)
+    data[:_LENGTH_SIZE] = (len(data) - _LENGTH_SIZE).to_bytes(_LENGTH_SIZE, "little")
+    return data
+
+
+class ChildProcess:
+    """A thread transfers the messages. A busy event loop would move only one socket buffer per iteration."""
+
+    def __init__(self, process: asyncio.subprocess.Process, channel: socket.socket) -> None:
+        self._process, self._channel = process, channel
+        self._executor = ThreadPoolExecutor(1, "child")
+        self._is_computing = False
+
+    @classmethod
+    async def start(cls, module: str, *arguments: str) -> Self:
+        channel, child_channel = socket.socketpair()
+        with child_channel, contextlib.ExitStack() as stack:
+            stack.enter_context(channel)
+            descriptor, command = child_channel.fileno(), (sys.executable, "-P", "-m", module, *arguments)
+            process = await asyncio.create_subprocess_exec(*command, stdin=descriptor, stdout=descriptor)
+            stack.pop_all()
+        return cls(process, channel)
+
+    @property
+    def is_idle(self) -> bool:
+        """False if the process has exited, or the last call has failed or was cancelled."""
+        return not self._is_computing and self._process.returncode is None
+
+    async def close(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+        with contextlib.suppress(OSError):
+            self._channel.shutdown(socket.SHUT_RDWR)  # The thread's transfer fails at once.
+        self._executor.shutdown()
+        self._channel.close()
+        await self._process.wait()
+
+    async def call(self, message: object, response_type: type[T]) -> T:
+        """Raise OSError if the process has exited."""
+        self._is_computing = True
+        data = await asyncio.wrap_future(self._executor.submit(self._exchange, _encode_message(message)))
+        self._is_computing = False
+        return decode_object(data, response_type)
+
+    def end_step(self) -> None:
+        """Make an idle process leave its step, if it is in one."""
+        if self.is_idle:
+            with contextlib.suppress(OSError):
+                self._channel.sendall(_encode_message(None))
+
+    def _exchange(self, data: bytearray) -> bytes:
+        self._channel.sendall(data)
+        return self._receive_bytes(int.from_bytes(self._receive_bytes(_LENGTH_SIZE), "little"))
+
+    def _receive_bytes(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            if not (part := self._channel.recv(size - len(data), socket.MSG_WAITALL)):
+                raise ConnectionResetError("the child process has exited")
+            data += part
+        return data
+
+
+def prepare_child() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    configure_logging()
+    threadpool_limits(1)
+
+
+def receive_message(message_type: Any) -> Any:
+    """In the child. Raise StepEndedError for None."""
+    if not (length := int.from_bytes(sys.stdin.buffer.read(_LENGTH_SIZE), "little")):
+        sys.exit()
+    if (message := decode_object(sys.stdin.buffer.read(length), message_type | None)) is None:
+        raise StepEndedError
+    return message
+
+
+def send_message(value: object) -> None:
+    sys.stdout.buffer.write(_encode_message(value))
+    sys.stdout.buffer.flush()
