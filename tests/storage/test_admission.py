@@ -1,6 +1,8 @@
 """The pacer against a simulated bottleneck, in simulated time."""
 
+import asyncio
 import heapq
+import math
 
 import pytest
 
@@ -63,3 +65,21 @@ async def test_a_trainer_is_refused_after_the_hold_and_uses_no_share(monkeypatch
     assert error.value.reason is Reason.RATE_LIMITED
     now = 1000.0
     await pacer.wait_for_admission(SIZE)
+
+
+async def test_the_trainer_that_has_waited_longest_is_admitted_first(monkeypatch):
+    monkeypatch.setattr(admission, "ADMISSION_HOLD_SECONDS", 3600.0)
+    pacer, admitted = UploadPacer(1e12, lambda: 0.0), []
+
+    async def submit_update(waited_seconds):
+        await pacer.wait_for_admission(0, waited_seconds)
+        admitted.append(waited_seconds)
+
+    pacer.scattering_bytes = math.inf
+    tasks = {seconds: asyncio.create_task(submit_update(seconds)) for seconds in (1, 0, 30, 60, 5)}
+    await asyncio.sleep(0)
+    for seconds in (1, 60):  # The first holds the queue's lock, and the second would be granted it.
+        tasks.pop(seconds).cancel()
+    pacer.scattering_bytes = 0
+    await asyncio.gather(*tasks.values())
+    assert admitted == [30, 5, 0]

@@ -176,7 +176,7 @@ class StoreClient:
         storage node, which answers when it has room for the upload.
         """
         update_id, size = compute_update_id(header), len(payload)
-        attempt_numbers, held_size = itertools.count(int(is_retry)), 0
+        attempt_numbers, held_size, start_time = itertools.count(int(is_retry)), 0, time.monotonic()
 
         async def upload(url: str, stall_timeout: float, offset: int, is_storage: bool) -> bytes:
             query = SubmitQuery(
@@ -189,6 +189,7 @@ class StoreClient:
                 header.rebased_version,
                 self._signer.sign(UpdateStatement(update_id), self.verifier.chain_id).signature.hex(),
                 header.slice_root,
+                round(time.monotonic() - start_time),
             )
             request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints

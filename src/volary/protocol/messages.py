@@ -47,6 +47,8 @@ class SubmitQuery(msgspec.Struct, frozen=True):
     signature: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{2}){0,80}\Z")] = ""
     """The trainer's on the `UpdateStatement`, in hexadecimal. With it, the acknowledgement is a quorum certificate."""
     slice_root: SliceRoot = ""
+    waited_seconds: Count = 0
+    """Since the first attempt. A busy storage node admits the update that has waited longest."""
 
 
 class QuorumQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -5,9 +5,10 @@ takes, so it needs no knowledge of the other nodes' links, and admissions that n
 """
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.storage import ADMISSION_HOLD_SECONDS
@@ -28,6 +29,25 @@ _THROUGHPUT_SECONDS = 5.0
 _MIN_THROUGHPUT_SHARE = 0.7
 
 
+class _OldestFirstLock:
+    def __init__(self) -> None:
+        self._start_times: dict[asyncio.Event, float] = {}
+        """By the event that grants the lock. The holder is included."""
+
+    @contextlib.asynccontextmanager
+    async def acquire(self, start_time: float) -> AsyncIterator[None]:
+        self._start_times[grant := asyncio.Event()] = start_time
+        if len(self._start_times) == 1:
+            grant.set()
+        try:
+            await grant.wait()
+            yield
+        finally:
+            del self._start_times[grant]
+            if grant.is_set() and self._start_times:
+                min(self._start_times, key=self._start_times.__getitem__).set()
+
+
 class UploadPacer:
     def __init__(self, bytes_per_second: float, get_time: Callable[[], float] = time.monotonic) -> None:
         self._base_rate = bytes_per_second
@@ -37,17 +57,20 @@ class UploadPacer:
         self._get_time = get_time
         self.scattering_bytes = 0
         """It stops admissions at once when the nodes slow down, which the rate follows only after a scatter."""
-        self._queue = asyncio.Lock()
+        self._queue = _OldestFirstLock()
         self._next_time = self._sample_time = get_time()
 
     @property
     def bytes_per_second(self) -> float:
         return self._base_rate * math.exp(_PROPORTIONAL_GAIN * self._error)
 
-    async def wait_for_admission(self, size: int) -> None:
-        """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests."""
+    async def wait_for_admission(self, size: int, waited_seconds: float = 0.0) -> None:
+        """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests.
+
+        A refused trainer keeps its position by `waited_seconds`. A false value gains it at most one update per version.
+        """
         try:
-            async with asyncio.timeout(ADMISSION_HOLD_SECONDS), self._queue:
+            async with asyncio.timeout(ADMISSION_HOLD_SECONDS), self._queue.acquire(self._get_time() - waited_seconds):
                 while self.scattering_bytes > max(size, self.bytes_per_second * TARGET_SCATTER_SECONDS):
                     self._next_time = max(self._next_time, self._get_time() + _WINDOW_POLL_SECONDS)
                     await asyncio.sleep(_WINDOW_POLL_SECONDS)

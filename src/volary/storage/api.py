@@ -88,7 +88,10 @@ class MemberApi:
             raise UnavailableError(f"{node_count} storage nodes are available, and an upload needs {COPY_COUNT}")
         admission = Registration(header, signature, query.payload_size, is_stored=False)
         acknowledgement = await self.submissions.submit_update(
-            update_id, admission, lambda: self._receive_payload(request, trainer, update_id, query)
+            update_id,
+            admission,
+            lambda: self._receive_payload(request, trainer, update_id, query),
+            query.waited_seconds,
         )
         return create_json_response(acknowledgement)
 

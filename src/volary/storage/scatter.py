@@ -7,7 +7,7 @@ import asyncio
 import logging
 import math
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 
 from volary.codec.layout import Layout
 from volary.codec.slicing import get_slice_count
@@ -23,7 +23,8 @@ MIN_SLOW_SECONDS = 5.0
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
 _SLOW_PENALTY_SECONDS = 15.0
-_STRAGGLER_GRACE_SECONDS = 1.5
+_MAX_BASE_SECONDS = 1.5
+_BASE_SAMPLE_COUNT = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ class Scatter:
         """By node that receives no slices for now: the earliest time of its next probe."""
         self._down_ids: set[str] = set()
         """Those of them that have failed, and are not merely slow."""
+        self._recent_seconds = deque[float](maxlen=_BASE_SAMPLE_COUNT)
 
     def count_working_nodes(self) -> int:
         return len(self._membership.storage_nodes.keys() - self._down_ids)
@@ -59,8 +61,8 @@ class Scatter:
     async def store_bundle(self, bundle: Bundle) -> float:
         """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
 
-        Return the seconds until all but two nodes had answered, which shows congestion and not one node's fault. The
-        last two count after _STRAGGLER_GRACE_SECONDS, so that the uploads slow down before they are replaced.
+        Return the seconds until all but two nodes had answered, or the excess over the fastest recent scatter if
+        that is more. Uploads thus slow down for a queue at one node, before it is replaced, but not for its distance.
         """
         sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
         writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
@@ -96,7 +98,8 @@ class Scatter:
                 typical_seconds = typical_seconds or now - start_time
         for write in writes:
             write.cancel()
-        return max(typical_seconds, time.monotonic() - first_time - _STRAGGLER_GRACE_SECONDS)
+        self._recent_seconds.append(seconds := time.monotonic() - first_time)
+        return max(typical_seconds, seconds - min(_MAX_BASE_SECONDS, *self._recent_seconds))
 
     def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
         """Slow nodes are used if the others are too few."""

@@ -58,13 +58,17 @@ class StorageSubmissions:
             await queue.close()
 
     async def submit_update(
-        self, update_id: str, admission: Registration, receive_payload: Callable[[], Awaitable[bytes]]
+        self,
+        update_id: str,
+        admission: Registration,
+        receive_payload: Callable[[], Awaitable[bytes]],
+        waited_seconds: float = 0.0,
     ) -> Signed:
         """Return the acknowledgement. The caller has verified that `update_id` is that of `admission.header`."""
         trainer = admission.header.trainer
         hold_seconds = ADMISSION_HOLD_SECONDS  # The trainer expects that of a request without a body.
         if (task := self._find_save(update_id, trainer)) is None:
-            if acknowledgement := await self._admit_upload(update_id, admission):
+            if acknowledgement := await self._admit_upload(update_id, admission, waited_seconds):
                 return acknowledgement
             payload, hold_seconds = await receive_payload(), _UPLOAD_HOLD_SECONDS
             self._admissions.pop(trainer, None)
@@ -74,7 +78,7 @@ class StorageSubmissions:
             raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
         return task.result()
 
-    async def _admit_upload(self, update_id: str, admission: Registration) -> Signed | None:
+    async def _admit_upload(self, update_id: str, admission: Registration, waited_seconds: float) -> Signed | None:
         """Return the acknowledgement if the store has the update already."""
         trainer = admission.header.trainer
         admitted_id, deadline = self._admissions.get(trainer, ("", 0.0))
@@ -82,7 +86,7 @@ class StorageSubmissions:
             return None
         if len(self._saves) >= MAX_SAVE_COUNT:
             raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
-        await self.pacer.wait_for_admission(admission.payload_size)
+        await self.pacer.wait_for_admission(admission.payload_size, waited_seconds)
         if acknowledgement := await self._register_update(admission):
             return acknowledgement
         self._admissions[trainer] = update_id, time.monotonic() + ADMISSION_SECONDS
