@@ -321,6 +321,18 @@ Release 0.7.0 kept them on one machine in `full_size_faults.toml`, at 50M parame
 a longest gap of 17.2 s. That run still exited with 1, since two replicas with corrupt blobs were `ready` only 77 s after the fault's end, and
 the test bed allows 60 s. They [served meanwhile](bugs/repair-outlasts-the-recovery-timeout.md). At 20M parameters, the scenario passes.
 
+### Runs during the work on release 0.8.0
+
+Promises 1, 2, 3 and 5 held in one run of each scenario, on one machine. The gap counts only time with a majority up.
+
+| Scenario | Merged updates | Longest commit gap |
+|---|---|---|
+| `faults.toml` | 42,210 | 9.2 s |
+| `storage_faults.toml` | 2,034 | 6.4 s |
+
+Rolling upgrades of 3 replicas from 0.7.0 (`python -m benchmarks.upgrade`) lost no data, and their longest commit gap was 11.8 s. In two runs on `payments`
+(seeds 0 and 9453), AUPRC fell by at most 0.8 and 1.4 points, once the trainers were upgraded and anchored.
+
 ## The scenarios
 
 | Scenario | Content | Needs |

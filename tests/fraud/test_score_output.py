@@ -282,6 +282,11 @@ def test_last_row_that_may_be_a_trailer_is_refused(tmp_path, monkeypatch, traile
         count_records(tmp_path, ["id,merchant,amount", "t1,a,10", "t2,b,20.5", trailer])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trailer is also a valid record")
+def test_trailer_without_a_sum_or_a_usual_word_gets_no_score(tmp_path):
+    assert count_records(tmp_path, ["id,merchant,amount", "t1,a,10", "t2,b,20.5", "99,20270108,2"]) == 2
+
+
 def test_sum_of_many_records_is_no_record_whatever_its_other_fields(tmp_path):
     with pytest.raises(InputError, match="row 22 may be a total"):
         count_records(tmp_path, ["id,merchant,amount", *["t,a,1.5"] * 20, "20,all,30"])

@@ -124,6 +124,16 @@ def test_later_records_that_arrive_with_a_change_are_held_out(tmp_path, old_coun
     assert len(holdout) == pytest.approx(600, rel=0.1) and not holdout & training
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no comparable time shows that a record is new")
+@pytest.mark.parametrize(
+    ("time_column", "options"), [("time", {"timestamp_format": "%d.%m.%Y %Hh%M"}), ("", {"decimal_mark": ","})]
+)
+def test_records_that_arrive_with_a_change_and_no_comparable_times_are_held_out(tmp_path, time_column, options):
+    export_and_split(tmp_path, range(3000), time_column=time_column)
+    _, holdout = export_and_split(tmp_path, range(6000), time_column=time_column, **options)
+    assert holdout & set(range(3000, 6000))
+
+
 @pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
 def test_upgrade_keeps_the_random_holdout(tmp_path, release):
     path = write_records(tmp_path / "a.parquet", range(3000))
@@ -153,6 +163,15 @@ def test_upgrade_from_an_unknown_split_holds_out_only_new_records(tmp_path, rele
     assert not export_and_split(tmp_path, range(3000), time_column="", **options)[1]
     _, holdout = export_and_split(tmp_path, range(6000), time_column="", **options)
     assert len(holdout) > 250 and min(holdout) >= 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.6.0 stored no read options")
+def test_encoding_that_changes_during_the_upgrade_holds_out_no_trained_record(tmp_path):
+    path = export_records(tmp_path, range(3000))
+    old_training, _ = split_records(path, None, TIME_SCHEMA, time_column="", encoding="cp1252")
+    write_old_state(tmp_path / "state", "0.6.0")
+    _, holdout = split_records(path, tmp_path / "state", TIME_SCHEMA, time_column="")
+    assert not holdout & old_training
 
 
 def test_saving_the_split_deletes_the_temporary_file_of_a_crash(tmp_path):

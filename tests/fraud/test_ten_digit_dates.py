@@ -79,6 +79,13 @@ def test_scorer_refuses_single_dates_once_they_are_conclusive(tmp_path):
             scorer.score_record({"value": text})
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each date is also a valid Unix time")
+def test_few_dates_among_unix_seconds_are_refused(tmp_path):
+    write_file(tmp_path / "a.csv", [*map(str, range(DATE_LIKE_SECOND, DATE_LIKE_SECOND + 5000)), *DATES[:10]])
+    with pytest.raises(InputError, match="`timestamp_format`"):
+        read_dataset(tmp_path, TIMESTAMP)
+
+
 def test_small_files_of_dates_are_refused_until_they_are_removed(tmp_path):
     write_file(tmp_path / "a.csv", ["2018-03-15 12:30"])
     for index in range(3):

@@ -171,6 +171,14 @@ def test_short_history_that_lacks_recent_frauds_needs_its_maturity_period(tmp_pa
     assert load_records(tmp_path, label_maturity_days=30).holdout.labels.mean() == pytest.approx(0.1, abs=0.03)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a deficit under half can be a real fall of the fraud rate"
+)
+def test_short_history_in_which_a_third_of_the_frauds_is_reported_late_has_pending_labels(tmp_path):
+    write_days(tmp_path, range(150), is_fraud=lambda indices: report_late(30, 150)(indices) | (indices % 30 % 20 == 0))
+    assert load_records(tmp_path).state.maturity_days == 120
+
+
 def test_complete_history_that_grows_keeps_its_holdout(tmp_path):
     for day_count in (150, 170):
         write_days(tmp_path, range(day_count))
