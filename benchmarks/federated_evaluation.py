@@ -3,7 +3,7 @@
     python benchmarks/federated_evaluation.py --output-directory /tmp/evaluation --seeds 100 101 102 --cost
 
 Each simulation is recorded in the output directory, and replayed through the product's evaluator and combination, once
-with honest reports and once with f liars. Use a new directory after a change of the learning rule. Alarms matter only
+with honest reports and once with f forgers. Use a new directory after a change of the learning rule. Alarms matter only
 for attacks that get through, so most attacked runs use --attacked-rule; the evaluation assumes the default f.
 """
 
@@ -127,7 +127,7 @@ class Replay:
             if holdout.has_both_classes
         }
         attackers = build_schedule(settings, [len(sample.training) for sample in samples]).attackers
-        self._liars = sorted(self._trainers, key=lambda index: index not in attackers)[: self._byzantine_count]
+        self._forgers = sorted(self._trainers, key=lambda index: index not in attackers)[: self._byzantine_count]
 
     def evaluate_version(self, model, seal_time):
         receipt, progress = self.states["honest"].create_receipt(), seal_time / self._settings.duration_seconds
@@ -136,9 +136,11 @@ class Replay:
             for index, (holdout, evaluator) in self._trainers.items()
             if index not in self._settings.get_slow_banks() or self._rng.random() >= MISSED_REPORT_SHARE
         }
-        lies = {index: falsify_report(self._attack, honest[index], progress) for index in honest.keys() & self._liars}
+        forged = {
+            index: falsify_report(self._attack, honest[index], progress) for index in honest.keys() & self._forgers
+        }
         trainer_ids, time = self._settings.get_trainer_ids(), seal_time + LATE_REPORT_TIMEOUT
-        for name, by_index in (("honest", honest), ("lying", honest | lies)):
+        for name, by_index in (("honest", honest), ("lying", honest | forged)):
             reports = {trainer_ids[index]: report for index, report in by_index.items()}
             if has_quorum(reports, self._byzantine_count):
                 reports = self._pairings[name].complete_reports(self.states[name], reports)

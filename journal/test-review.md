@@ -14,7 +14,7 @@ Files that only gained tests, or followed a new name or signature, are not liste
 | `test_chain_continues_from_the_state_of_an_earlier_rule_version` | `>=` instead of `>`, for the earlier files too | Restored. Passes |
 | `test_negligible_values_do_not_dilute_a_coordinate` | d200980 dropped it for the whole rule | Restored unchanged. Passes |
 | `test_negligible_updates_do_not_erase_the_evidence` | d200980 made it a unit test. Its later form in `test_response.py` covers only the response penalty | Restored for the direction penalty, after two buffers, since a third suspends the attackers. Passes |
-| `test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step` | 82001d6 dropped the bound of 0.03 on the best version. Liars reached 0.036 | Restored. Passes with the new combination of reports (0.013) |
+| `test_attackers_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step` | 82001d6 dropped the bound of 0.03 on the best version. Liars reached 0.036 | Restored. Passes with the new combination of reports (0.013) |
 | `test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion` | 82001d6 moved it from version 20 to 200, and dropped the median of 0.9 | The median is restored. See below |
 | `test_transfer_moves_from_a_slow_replica_to_a_fast_one` | 81d326b switched resumable uploads off, which large updates use | They are on again, and the replica reports no held bytes, as another replica would. Passes |
 

@@ -27,4 +27,4 @@ version 7, these seven seeds were replayed with eight draws of the missing repor
 
 **Cost.** The best version's figure can be equal to an earlier one's, or slightly lower. No format changes.
 
-**Test.** `test_best_version_follows_the_few_holdouts_that_change_but_not_two_liars` in `tests/evaluation/test_tracking.py`.
+**Test.** `test_best_version_follows_the_few_holdouts_that_change_but_not_two_attackers` in `tests/evaluation/test_tracking.py`.

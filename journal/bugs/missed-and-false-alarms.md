@@ -27,7 +27,7 @@ in all 120 replays (before: 115).
 **Failed attempts.** Omitting only changes beyond 0.05 + 1 / sqrt(frauds) stopped large lies, but no small ones. Testing only the mean
 without outliers missed half of the honest 3-point falls of the first two runs.
 
-**Test.** `test_liars_do_not_conceal_a_fall_that_varies_between_banks` in `tests/evaluation/test_tracking.py`.
+**Test.** `test_attackers_do_not_conceal_a_fall_that_varies_between_banks` in `tests/evaluation/test_tracking.py`.
 
 ## Honest reports miss a fall of 3 points (open)
 

@@ -40,11 +40,11 @@ async def cluster(tmp_path):
 
 
 @pytest.fixture
-def liar(cluster, monkeypatch):
-    liar = FaultyReplica(cluster.replicas[0], monkeypatch)
-    liar.replace_method("evaluations._commit_proposal", lambda _: asyncio.sleep(0, False))
-    liar.replace_method("evaluations._maintain_verified_value", lambda: asyncio.sleep(0))
-    return liar
+def adversary(cluster, monkeypatch):
+    adversary = FaultyReplica(cluster.replicas[0], monkeypatch)
+    adversary.replace_method("evaluations._commit_proposal", lambda _: asyncio.sleep(0, False))
+    adversary.replace_method("evaluations._maintain_verified_value", lambda: asyncio.sleep(0))
+    return adversary
 
 
 def sign_report(cluster, trainer, version, auprc):
@@ -60,9 +60,9 @@ async def send_reports(cluster, version, auprcs):
     return reports
 
 
-async def write_value(liar, value, certificate):
+async def write_value(adversary, value, certificate):
     puts = [(EVALUATION_KEY, value), (EVALUATION_CERTIFICATE_KEY, certificate)]
-    await liar.replica.supervisor.metadata.transact([Transaction([], puts)])
+    await adversary.replica.supervisor.metadata.transact([Transaction([], puts)])
 
 
 async def propose_value(cluster, proposal, value, proposer=None):
@@ -78,7 +78,7 @@ async def read_evaluation(cluster):
     return (await (await cluster.connect(OBSERVER_ID, 1)).get_state()).evaluation
 
 
-async def test_honest_replicas_sign_only_the_combination_of_all_signed_reports(cluster, liar, monkeypatch):
+async def test_honest_replicas_sign_only_the_combination_of_all_signed_reports(cluster, adversary, monkeypatch):
     monkeypatch.setattr(evaluation, "TAKEOVER_SECONDS", 1e6)
     evaluations = cluster.replicas[0].evaluations
     best_reports = [sign_report(cluster, trainer, 1, 0.8) for trainer in cluster.trainer_ids[:3]]
@@ -105,22 +105,24 @@ async def test_honest_replicas_sign_only_the_combination_of_all_signed_reports(c
     assert not await propose_value(cluster, Combination(2, 5.0, reports + best_reports), FORGED_VALUE)
     assert not await propose_value(cluster, Combination(2, 5.0, []), FORGED_VALUE, cluster.replica_ids[1])
     invented = EvaluationReport(2, 0, 500, 0.9, None, ((1, 0.8),))
-    state = apply_reports(liar.replica.ledger.view.evaluation, dict.fromkeys(cluster.trainer_ids, invented), 0, 5.0)
+    state = apply_reports(
+        adversary.replica.ledger.view.evaluation, dict.fromkeys(cluster.trainer_ids, invented), 0, 5.0
+    )
     forged_reports = [replace(signed, body=encode_object(invented)) for signed in reports]
     assert not await propose_value(cluster, Combination(2, 5.0, forged_reports + best_reports), encode_object(state))
 
 
-async def test_next_replica_combines_if_the_first_does_not(cluster, liar):
+async def test_next_replica_combines_if_the_first_does_not(cluster, adversary):
     await send_reports(cluster, 2, [0.9] * 4)
     await wait_until(lambda: cluster.replicas[1].ledger.view.evaluation.version == 2)
     assert (await read_evaluation(cluster)).best.version == 2
 
 
-async def test_reset_needs_an_admin_and_cannot_be_replayed(cluster, liar):
+async def test_reset_needs_an_admin_and_cannot_be_replayed(cluster, adversary):
     value = encode_object(EvaluationState(reset_version=2, version=2, recent_times=cluster.expected.recent_times))
     request = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(EvaluationReset(2))
     assert await propose_value(cluster, Reset(request), value)
-    assert not await propose_value(cluster, Reset(liar.replica.signer.sign(EvaluationReset(2))), value)
+    assert not await propose_value(cluster, Reset(adversary.replica.signer.sign(EvaluationReset(2))), value)
     evaluations = cluster.replicas[1].evaluations
     with pytest.raises(IntegrityError, match="above the head"):
         admin = Signer(cluster.consortium.credentials[cluster.admin_id])
@@ -132,38 +134,41 @@ async def test_reset_needs_an_admin_and_cannot_be_replayed(cluster, liar):
 
 
 @pytest.mark.parametrize("certificate_kind", ["none", "own signature", "of another value", "earlier value"])
-async def test_value_that_a_replica_writes_to_the_ledger_is_ignored(cluster, liar, certificate_kind):
-    earlier = liar.replica.evaluation_verifier.verified
+async def test_value_that_a_replica_writes_to_the_ledger_is_ignored(cluster, adversary, certificate_kind):
+    earlier = adversary.replica.evaluation_verifier.verified
     await send_reports(cluster, 2, [0.5] * 4)
     await wait_until(lambda: all(item.ledger.view.evaluation.version == 2 for item in cluster.replicas.values()))
-    expected, verified = await read_evaluation(cluster), liar.replica.evaluation_verifier.verified
+    expected, verified = await read_evaluation(cluster), adversary.replica.evaluation_verifier.verified
     assert expected.best.version == 1 and len(expected.versions) == 2
-    signed = liar.sign_alone(EvaluationStatement(0, 3, compute_hash(FORGED_VALUE), liar.replica.member_id))
+    signed = adversary.sign_alone(EvaluationStatement(0, 3, compute_hash(FORGED_VALUE), adversary.replica.member_id))
     value, certificate = {
         "none": (FORGED_VALUE, b""),
-        "own signature": (FORGED_VALUE, encode_object(EvaluationCertificate(signed, liar.replica.membership.hash))),
+        "own signature": (
+            FORGED_VALUE,
+            encode_object(EvaluationCertificate(signed, adversary.replica.membership.hash)),
+        ),
         "of another value": (FORGED_VALUE, verified.certificate),
         "earlier value": (earlier.value, earlier.certificate),
     }[certificate_kind]
     await cluster.replicas[1].evaluation_verifier.save_if_changed()
     await cluster.stop_replica(1)
     cluster.replicas[2].evaluations._maintain_verified_value = lambda: asyncio.sleep(0)
-    await wait_until(lambda: is_written(liar, value, certificate))
+    await wait_until(lambda: is_written(adversary, value, certificate))
     await cluster.start_replicas(1)
     assert await read_evaluation(cluster) == expected
     assert (await cluster.replicas[2].ledger.refresh()).evaluation.get_status() == expected
 
     async def is_repaired():
-        [entry, _] = (await liar.replica.supervisor.metadata.read([EVALUATION_KEY], barrier=True)).entries
+        [entry, _] = (await adversary.replica.supervisor.metadata.read([EVALUATION_KEY], barrier=True)).entries
         return entry.value == verified.value
 
     await wait_until(is_repaired)
 
 
-async def is_written(liar, value, certificate):
+async def is_written(adversary, value, certificate):
     """The stopped replica may have been etcd's leader."""
     with contextlib.suppress(UnavailableError):
-        await write_value(liar, value, certificate)
+        await write_value(adversary, value, certificate)
         return True
     return False
 

@@ -9,7 +9,7 @@ from volary.evaluation.tracking import apply_reports
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.evaluation import EvaluationReport
 
-LIAR_COUNT = 2
+ATTACKER_COUNT = 2
 SMALL_HOLDOUTS = [(2, 1.0)] * 11 + [(2, 0.3)] * 4
 """The fraud count and AUPRC of each. The mean AUPRC is 0.81, and the median 1."""
 
@@ -21,18 +21,18 @@ def evaluate_holdouts(state, holdouts, holdout_id=0, earlier_auprcs=()):
         )
         for index, (fraud_count, auprc) in enumerate(holdouts)
     }
-    return decode_object(encode_object(apply_reports(state, reports, LIAR_COUNT, 0.0)), EvaluationState)
+    return decode_object(encode_object(apply_reports(state, reports, ATTACKER_COUNT, 0.0)), EvaluationState)
 
 
 @pytest.mark.parametrize(
     ("holdouts", "expected"),
     [
         (SMALL_HOLDOUTS, True),
-        ([(10**9, 1.0)] * LIAR_COUNT + SMALL_HOLDOUTS, True),
-        ([(1, 0.5)] * LIAR_COUNT + [(20, 0.5)] * 5, False),
+        ([(10**9, 1.0)] * ATTACKER_COUNT + SMALL_HOLDOUTS, True),
+        ([(1, 0.5)] * ATTACKER_COUNT + [(20, 0.5)] * 5, False),
     ],
 )
-def test_few_frauds_are_detected_whatever_counts_liars_claim(holdouts, expected):
+def test_few_frauds_are_detected_whatever_counts_attackers_claim(holdouts, expected):
     assert evaluate_holdouts(EvaluationState(), holdouts).get_status().has_few_frauds == expected
 
 

@@ -59,7 +59,7 @@ def test_change_at_a_refresh_is_measured(old_auprc, new_auprc, change, best_vers
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_uneven_refreshes_and_a_liar_raise_no_alarm_and_every_figure_is_within_the_honest_range(seed):
+def test_uneven_refreshes_and_an_attacker_raise_no_alarm_and_every_figure_is_within_the_honest_range(seed):
     rng, consortium = np.random.default_rng(seed), Consortium()
     consortium.evaluate_versions(0.5)
     for _ in range(50):
@@ -73,15 +73,15 @@ def test_figure_follows_a_refresh_at_two_of_five_banks():
     assert compute_trimmed_mean([0.4, 0.4, 0.9, 0.9, 0.9], 1) == pytest.approx((2.2 / 3, 2.2 / 3 - 0.65))
 
 
-@pytest.mark.parametrize(("bank_count", "max_liar_count"), [(3, 0), (3, 1), (12, 1), (21, 10), (100, 10)])
-def test_mean_of_the_honest_reports_is_within_the_margin_of_the_figure(bank_count, max_liar_count):
+@pytest.mark.parametrize(("bank_count", "max_attacker_count"), [(3, 0), (3, 1), (12, 1), (21, 10), (100, 10)])
+def test_mean_of_the_honest_reports_is_within_the_margin_of_the_figure(bank_count, max_attacker_count):
     rng = np.random.default_rng(0)
     for _ in range(50):
-        auprcs, liar_count = rng.beta(2, 1, bank_count), rng.integers(max_liar_count + 1)
-        auprcs[:liar_count] = rng.choice([0, 1, rng.random()])
-        figure = Consortium(bank_count, max_liar_count).evaluate_versions(auprcs).best
-        assert abs(figure.auprc - auprcs[liar_count:].mean()) <= figure.auprc_margin + 1e-4
-        assert figure.auprc_margin <= max_liar_count / (bank_count - max_liar_count) * np.ptp(auprcs) + 0.01
+        auprcs, attacker_count = rng.beta(2, 1, bank_count), rng.integers(max_attacker_count + 1)
+        auprcs[:attacker_count] = rng.choice([0, 1, rng.random()])
+        figure = Consortium(bank_count, max_attacker_count).evaluate_versions(auprcs).best
+        assert abs(figure.auprc - auprcs[attacker_count:].mean()) <= figure.auprc_margin + 1e-4
+        assert figure.auprc_margin <= max_attacker_count / (bank_count - max_attacker_count) * np.ptp(auprcs) + 0.01
 
 
 def test_claimed_fraud_count_does_not_move_the_figure():
@@ -101,7 +101,7 @@ def test_missing_pairs_neither_start_nor_end_an_alarm():
     assert status.active_alarms and status.best.version == 1
 
 
-def test_liars_cannot_lower_the_best_version_step_by_step():
+def test_attackers_cannot_lower_the_best_version_step_by_step():
     rng, consortium = np.random.default_rng(0), Consortium(40, 4)
     auprcs_by_version = {1: np.full(40, 0.6)}
     status = consortium.evaluate_versions(0.6)

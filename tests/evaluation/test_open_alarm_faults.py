@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.evaluation.test_evaluator import ProbedModel
-from tests.evaluation.test_tracking import LIAR_COUNT, TRAINER_COUNT, Consortium
+from tests.evaluation.test_tracking import ATTACKER_COUNT, TRAINER_COUNT, Consortium
 from tests.support.evaluation import Combiner
 from volary.evaluation.state import EvaluationState
 from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS, apply_reports
@@ -25,23 +25,25 @@ def test_honest_reports_raise_an_alarm_for_a_fall_of_three_points_that_differs_b
     assert not missed_seeds
 
 
-def test_liars_with_plausible_reports_do_not_conceal_a_fall_of_three_points():
+def test_attackers_with_plausible_reports_do_not_conceal_a_fall_of_three_points():
     consortium = Consortium()
-    consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
-    status = consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.62, 0.0), claimed_count=200)
+    consortium.evaluate_versions(0.6, false_figures=(0.6, 0.0))
+    status = consortium.evaluate_versions(
+        0.6 - consortium.draw_falls(0.03), 8, false_figures=(0.62, 0.0), claimed_count=200
+    )
     assert status.alarms
 
 
-def test_liars_do_not_turn_a_fall_below_the_threshold_into_an_alarm():
+def test_attackers_do_not_turn_a_fall_below_the_threshold_into_an_alarm():
     consortium = Consortium()
-    consortium.evaluate_versions(0.6, lie=(1.0, 0.0))
-    assert not consortium.evaluate_versions(0.6 - consortium.draw_falls(0.014), 8, lie=(0.0, 0.0)).alarms
+    consortium.evaluate_versions(0.6, false_figures=(1.0, 0.0))
+    assert not consortium.evaluate_versions(0.6 - consortium.draw_falls(0.014), 8, false_figures=(0.0, 0.0)).alarms
 
 
 def test_version_that_ruins_f_trainers_is_not_the_best():
     consortium = Consortium()
     best = consortium.evaluate_versions(0.6).best.version
-    is_harmed = np.arange(TRAINER_COUNT) < LIAR_COUNT
+    is_harmed = np.arange(TRAINER_COUNT) < ATTACKER_COUNT
     assert consortium.evaluate_versions(np.where(is_harmed, 0.1, 0.61), 3).best.version == best
 
 
@@ -62,11 +64,11 @@ def test_best_version_follows_three_small_holdouts_of_which_one_missed_the_first
     assert status.best.version > 1
 
 
-def test_liars_raise_no_backdoor_alarm_if_few_trainers_search():
-    state, losses = EvaluationState(), [1.0] * LIAR_COUNT + [0.35] * 8 + [0.1] * 12
+def test_attackers_raise_no_backdoor_alarm_if_few_trainers_search():
+    state, losses = EvaluationState(), [1.0] * ATTACKER_COUNT + [0.35] * 8 + [0.1] * 12
     for version in range(1, 6):
         reports = {f"bank{index}/a": EvaluationReport(version, 0, 6, 0.5, loss) for index, loss in enumerate(losses)}
-        state = apply_reports(state, reports, LIAR_COUNT, 0.0)
+        state = apply_reports(state, reports, ATTACKER_COUNT, 0.0)
     assert not state.alarms
 
 

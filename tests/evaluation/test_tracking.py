@@ -9,7 +9,7 @@ from volary.evaluation.tracking import apply_reports, has_quorum
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
 
 TRAINER_COUNT = 100
-LIAR_COUNT = 10
+ATTACKER_COUNT = 10
 
 
 class Consortium(Combiner):
@@ -20,17 +20,17 @@ class Consortium(Combiner):
         self.fraud_counts = np.ceil(self.rng.lognormal(3, 1.2, TRAINER_COUNT))
         self.offsets = self.rng.uniform(-0.15, 0.15, TRAINER_COUNT)
         self.holdout_id = 0
-        super().__init__(LIAR_COUNT)
+        super().__init__(ATTACKER_COUNT)
 
     def evaluate_versions(
-        self, auprc, count=1, trigger_loss=0.0, lie=None, trainers=range(TRAINER_COUNT), claimed_count=10**9
+        self, auprc, count=1, trigger_loss=0.0, false_figures=None, trainers=range(TRAINER_COUNT), claimed_count=10**9
     ):
         for _ in range(count):
             version = self.state.version + 1
             values = (auprc + self.offsets + self.rng.normal(0, 0.08 / np.sqrt(self.fraud_counts))).clip(0, 1)
             figures = [(int(n), float(value), trigger_loss) for n, value in zip(self.fraud_counts, values, strict=True)]
-            if lie is not None:
-                figures[:LIAR_COUNT] = [(claimed_count, *lie)] * LIAR_COUNT
+            if false_figures is not None:
+                figures[:ATTACKER_COUNT] = [(claimed_count, *false_figures)] * ATTACKER_COUNT
             reports = {f"bank{i}/trainer": EvaluationReport(version, self.holdout_id, *figures[i]) for i in trainers}
             self.apply_reports(reports)
         return self.state.get_status()
@@ -38,22 +38,26 @@ class Consortium(Combiner):
     def draw_falls(self, mean_fall):
         """Return a fall for each bank. Small holdouts vary more, and the honest banks' pooled fall is `mean_fall`."""
         falls = self.rng.normal(0, 0.4 / np.sqrt(self.fraud_counts))
-        return falls + mean_fall - np.average(falls[LIAR_COUNT:], weights=self.fraud_counts[LIAR_COUNT:])
+        return falls + mean_fall - np.average(falls[ATTACKER_COUNT:], weights=self.fraud_counts[ATTACKER_COUNT:])
 
 
 @pytest.mark.parametrize("compute_mean", [RobustMean, average_without_outliers])
 @pytest.mark.parametrize("seed", range(40))
-def test_liars_stay_within_the_stated_bound(seed, compute_mean):
+def test_attackers_stay_within_the_stated_bound(seed, compute_mean):
     rng = np.random.default_rng(seed)
-    liar_count = int(rng.integers(1, 12))
-    count = 2 * liar_count + int(rng.choice([1, 2, 10, 80]))
-    honest = rng.choice([-0.01, 0.02], count - liar_count) if seed % 2 else rng.normal(0, 0.02, count - liar_count)
-    slack = max(0.25, liar_count / count) * np.ptp(honest) + 1e-12
+    attacker_count = int(rng.integers(1, 12))
+    count = 2 * attacker_count + int(rng.choice([1, 2, 10, 80]))
+    honest = (
+        rng.choice([-0.01, 0.02], count - attacker_count) if seed % 2 else rng.normal(0, 0.02, count - attacker_count)
+    )
+    slack = max(0.25, attacker_count / count) * np.ptp(honest) + 1e-12
     honest_counts = np.ceil(rng.lognormal(2, 2, len(honest)))
-    for lie in (-1, 1, honest.max(), honest.min()):
+    for false_value in (-1, 1, honest.max(), honest.min()):
         for claimed_count in (1, 50, 2**53):
             mean = compute_mean(
-                [*honest, *[lie] * liar_count], [*honest_counts, *[claimed_count] * liar_count], liar_count
+                [*honest, *[false_value] * attacker_count],
+                [*honest_counts, *[claimed_count] * attacker_count],
+                attacker_count,
             )
             assert honest.min() - slack <= mean.value <= honest.max() + slack
 
@@ -69,13 +73,13 @@ def test_quorum_needs_an_honest_majority_and_three_banks():
     assert not has_quorum(["a/1", "a/2", "b/1", "b/2"], 0)
 
 
-def test_fall_raises_an_alarm_although_liars_conceal_it_and_recovery_ends_it():
+def test_fall_raises_an_alarm_although_attackers_conceal_it_and_recovery_ends_it():
     consortium = Consortium()
-    consortium.evaluate_versions(0.5, lie=(0.0, 0.0))
-    best = consortium.evaluate_versions(0.63, 5, lie=(0.0, 0.0)).best.version
-    status = consortium.evaluate_versions(0.59, 3, lie=(1.0, 0.0))
+    consortium.evaluate_versions(0.5, false_figures=(0.0, 0.0))
+    best = consortium.evaluate_versions(0.63, 5, false_figures=(0.0, 0.0)).best.version
+    status = consortium.evaluate_versions(0.59, 3, false_figures=(1.0, 0.0))
     assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.REGRESSION]
-    assert consortium.evaluate_versions(0.29, 200, lie=(1.0, 0.0)).best.version == best
+    assert consortium.evaluate_versions(0.29, 200, false_figures=(1.0, 0.0)).best.version == best
     assert not consortium.evaluate_versions(0.63, 3).active_alarms
 
 
@@ -112,28 +116,32 @@ def test_rollback_to_the_best_version_resets_the_drift():
 
 
 @pytest.mark.parametrize("false_gain", [0.0, 0.05, 0.4])
-def test_liars_do_not_conceal_a_fall_that_varies_between_banks(false_gain):
+def test_attackers_do_not_conceal_a_fall_that_varies_between_banks(false_gain):
     consortium = Consortium()
-    consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
-    assert consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.6 + false_gain, 0.0)).alarms
+    consortium.evaluate_versions(0.6, false_figures=(0.6, 0.0))
+    assert consortium.evaluate_versions(
+        0.6 - consortium.draw_falls(0.03), 8, false_figures=(0.6 + false_gain, 0.0)
+    ).alarms
 
 
-def test_liars_with_ordinary_holdouts_do_not_conceal_a_fall_of_three_points():
+def test_attackers_with_ordinary_holdouts_do_not_conceal_a_fall_of_three_points():
     consortium = Consortium()
-    consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
-    assert consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.62, 0.0), claimed_count=50).alarms
+    consortium.evaluate_versions(0.6, false_figures=(0.6, 0.0))
+    assert consortium.evaluate_versions(
+        0.6 - consortium.draw_falls(0.03), 8, false_figures=(0.62, 0.0), claimed_count=50
+    ).alarms
 
 
-def test_liars_cannot_raise_an_alarm():
+def test_attackers_cannot_raise_an_alarm():
     consortium = Consortium()
-    consortium.evaluate_versions(0.6, 20, lie=(1.0, 0.0))
-    assert not consortium.evaluate_versions(0.6, 100, lie=(0.0, 1.0)).alarms
+    consortium.evaluate_versions(0.6, 20, false_figures=(1.0, 0.0))
+    assert not consortium.evaluate_versions(0.6, 100, false_figures=(0.0, 1.0)).alarms
 
 
-def test_liars_cannot_accumulate_their_bias_to_hide_a_slow_fall():
+def test_attackers_cannot_accumulate_their_bias_to_hide_a_slow_fall():
     consortium = Consortium()
     for progress in np.linspace(0, 1, 50).tolist():
-        status = consortium.evaluate_versions(0.6 - 0.05 * progress, lie=(progress, 0.0))
+        status = consortium.evaluate_versions(0.6 - 0.05 * progress, false_figures=(progress, 0.0))
     assert status.active_alarms
     assert status.best.version <= 10
 
@@ -141,18 +149,20 @@ def test_liars_cannot_accumulate_their_bias_to_hide_a_slow_fall():
 def evaluate_fluctuating_model_with_rising_lies():
     consortium = Consortium()
     for progress in np.linspace(0, 1, 100).tolist():
-        status = consortium.evaluate_versions(consortium.rng.normal(0.5, 0.03, TRAINER_COUNT), lie=(progress, 0.0))
+        status = consortium.evaluate_versions(
+            consortium.rng.normal(0.5, 0.03, TRAINER_COUNT), false_figures=(progress, 0.0)
+        )
     return consortium, status, [quality.auprc for quality in status.versions]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="false holdout reports move the published AUPRC")
-def test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step():
+def test_attackers_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step():
     _, status, auprcs = evaluate_fluctuating_model_with_rising_lies()
     assert np.mean(auprcs[80:]) < np.mean(auprcs[20:40]) + 0.01
     assert status.best.auprc < status.versions[0].auprc + 0.03
 
 
-def test_bias_of_liars_is_bounded_and_does_not_accumulate():
+def test_bias_of_attackers_is_bounded_and_does_not_accumulate():
     consortium, _, auprcs = evaluate_fluctuating_model_with_rising_lies()
     # Within the honest range a lie biases each figure, but the bias does not carry over to the next one.
     assert np.mean(auprcs[80:]) == pytest.approx(np.mean(auprcs[70:80]), abs=0.01)
@@ -162,7 +172,7 @@ def test_bias_of_liars_is_bounded_and_does_not_accumulate():
 def test_large_fall_at_more_than_f_trainers_raises_an_alarm():
     consortium = Consortium()
     consortium.evaluate_versions(0.8)
-    is_affected = consortium.fraud_counts >= np.sort(consortium.fraud_counts)[-LIAR_COUNT - 1]
+    is_affected = consortium.fraud_counts >= np.sort(consortium.fraud_counts)[-ATTACKER_COUNT - 1]
     assert consortium.evaluate_versions(0.8 - 0.4 * is_affected, 3).active_alarms
 
 
@@ -192,7 +202,7 @@ def test_backdoor_alarm_withdraws_recent_best_versions():
     assert 15 < status.best.version <= 20
 
 
-def test_liars_and_a_few_noisy_searches_raise_no_backdoor_alarm():
+def test_attackers_and_a_few_noisy_searches_raise_no_backdoor_alarm():
     state, losses = EvaluationState(), [1.0] * 10 + [0.33] * 11 + [0.0] * 19
     for version in range(1, 6):
         reports = {f"bank{index}/a": EvaluationReport(version, 0, 6, 0.5, loss) for index, loss in enumerate(losses)}
@@ -204,7 +214,7 @@ def test_liars_and_a_few_noisy_searches_raise_no_backdoor_alarm():
     ("changes", "expected_version"),
     [([0.1, 0.1, 0.1], 2), ([0.4, 0.4, 0.0], 1), ([0.4, 0.4, 0.05, -0.1], 1), ([-0.1, -0.1, -0.1], 1)],
 )
-def test_best_version_follows_the_few_holdouts_that_change_but_not_two_liars(changes, expected_version):
+def test_best_version_follows_the_few_holdouts_that_change_but_not_two_attackers(changes, expected_version):
     """Holdouts with one or two easy frauds have an AUPRC of 1 under every version."""
     combiner = Combiner(2)
     for version, factor in [(1, 0), (2, 1)]:
@@ -214,9 +224,9 @@ def test_best_version_follows_the_few_holdouts_that_change_but_not_two_liars(cha
     assert status.best.version == expected_version
 
 
-@pytest.mark.parametrize(("high_count", "expected_version"), [(LIAR_COUNT + 1, 15), (LIAR_COUNT, 23)])
+@pytest.mark.parametrize(("high_count", "expected_version"), [(ATTACKER_COUNT + 1, 15), (ATTACKER_COUNT, 23)])
 def test_late_backdoor_alarm_also_withdraws_versions_that_more_than_f_trainers_suspected(high_count, expected_version):
-    combiner = Combiner(LIAR_COUNT)
+    combiner = Combiner(ATTACKER_COUNT)
     for version, count in enumerate([0] * 20 + [high_count] * 8 + [30] * 3, 1):
         reports = {
             f"bank{index}/a": EvaluationReport(version, 0, 50, 0.3 + version / 100, 0.5 * (index < count))

@@ -18,7 +18,7 @@ from volary.identity.pem import load_certificate
 from volary.identity.roster import revoke_members
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
-from volary.operations.enrollment import Enrollment
+from volary.operations.issuance import Issuance
 from volary.protocol.errors import InputError
 from volary.store.config import StoreConfig
 
@@ -39,7 +39,7 @@ def fail_before_files(run_volary, command):
         raise OSError("No space left on device")
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(InputError, match="No space"):
-        patch.setattr(Enrollment, "write_files", fail_to_write)
+        patch.setattr(Issuance, "write_files", fail_to_write)
         run_volary(command)
 
 

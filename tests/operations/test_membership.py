@@ -16,7 +16,7 @@ from volary.identity.roster import parse_url
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
 from volary.operations.administration import change_roster
-from volary.operations.enrollment import Enrollment
+from volary.operations.issuance import Issuance
 from volary.operations.node_files import load_client_config
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import UpdateState
@@ -175,7 +175,7 @@ def test_interrupted_renewal_can_be_repeated_and_keeps_the_certificate_in_use(cl
     add_trainers(run_volary, "one")
     with open_connection(cluster.urls[0], "west/one.toml") as old_connection:
         with monkeypatch.context() as patch, pytest.raises(InputError):
-            patch.setattr(Enrollment, "write_files", fail_to_write)
+            patch.setattr(Issuance, "write_files", fail_to_write)
             run_volary("consortium renew admin.toml west/one.csr --bank west")
         run_volary("consortium renew admin.toml west/one.csr --bank west")
         assert is_served(old_connection)

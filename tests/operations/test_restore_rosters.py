@@ -258,6 +258,7 @@ def test_admin_that_no_known_roster_lists_restores_with_the_authoritys_key(conso
     consortium.add_member("third/admin", Role.ADMIN)
     consortium.restore_backup(admin_id="third/admin")
     consortium.revoke(TRAINER_ID, "third/admin")
+    assert "third/admin" in consortium.roster.members and TRAINER_ID not in consortium.roster.members
 
 
 def test_revoked_admin_is_not_revived_and_cannot_sign(consortium):

@@ -95,8 +95,8 @@ async def test_a_third_worker_copies_its_slices_if_one_of_the_two_hangs(tmp_path
         await commit_on_nodes(cluster)
 
 
-@pytest.mark.parametrize("lie", ["false_output", "withheld_output", "wrong_count", "never_ready"])
-async def test_a_lying_node_changes_nothing_even_if_it_answers_first(tmp_path, monkeypatch, lie):
+@pytest.mark.parametrize("fault", ["false_output", "withheld_output", "wrong_count", "never_ready"])
+async def test_a_lying_node_changes_nothing_even_if_it_answers_first(tmp_path, monkeypatch, fault):
     monkeypatch.setattr("volary.storage.step_sessions._MAX_SMALL_OUTPUT_BYTES", 0)
     lie_count = 0
 
@@ -109,7 +109,7 @@ async def test_a_lying_node_changes_nothing_even_if_it_answers_first(tmp_path, m
             "withheld_output": progress,
             "wrong_count": StepProgress(progress.input_count, false_hashes * 2, []),
             "never_ready": StepProgress(progress.input_count, [], []),
-        }[lie]
+        }[fault]
 
     async def answer_late(call, progress):
         await asyncio.sleep(0.05)
@@ -150,7 +150,7 @@ async def test_a_replica_with_false_inputs_does_not_change_the_step_of_another(t
         if progress.output_hashes and len(call.input_hashes) == 3:
             with pytest.raises(UnavailableError):
                 while True:
-                    await type(node.sessions).advance_step(node.sessions, "liar/replica", false_call)
+                    await type(node.sessions).advance_step(node.sessions, "adversary/replica", false_call)
         return progress
 
     async with ShardedCluster(tmp_path, 3) as cluster:

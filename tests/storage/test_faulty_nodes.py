@@ -225,8 +225,8 @@ async def test_a_node_and_a_trainer_cannot_merge_an_update_above_the_entry_limit
         assert (outcome.state, outcome.reason) == ("rejected", Reason.PAYLOAD_MALFORMED)
 
 
-@pytest.mark.parametrize("lie", ["repeated_report", "stalled_copy"])
-async def test_a_node_cannot_postpone_the_repair_of_other_nodes(tmp_path, lie):
+@pytest.mark.parametrize("fault", ["repeated_report", "stalled_copy"])
+async def test_a_node_cannot_postpone_the_repair_of_other_nodes(tmp_path, fault):
     async with ShardedCluster(tmp_path, 4) as cluster:
         update_id, log = await cluster.submit_update(cluster.trainer_ids[0]), cluster.nodes[0].log
         list_changes, has_stalled = log.list_changes, asyncio.Event()
@@ -236,12 +236,12 @@ async def test_a_node_cannot_postpone_the_repair_of_other_nodes(tmp_path, lie):
                 has_stalled.set()
                 await asyncio.Event().wait()
 
-        if lie == "repeated_report":
+        if fault == "repeated_report":
             log.list_changes = lambda _: list_changes(0)
         else:
             intercept_calls(cluster, stall_copies)
         await cluster.stop_nodes(1, wipe=True)
-        await wait_until(lambda: lie == "repeated_report" or has_stalled.is_set())
+        await wait_until(lambda: fault == "repeated_report" or has_stalled.is_set())
         await wait_until(lambda: [cluster.nodes[index].log.get_mask(update_id) for index in (2, 3)] == [0b1111] * 2)
         await cluster.stop_nodes(2, wipe=True)
         await cluster.start_nodes(2)

@@ -56,7 +56,7 @@ def test_scans_that_skip_durable_updates_equal_a_count_per_slice():
 def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
     holdings = Holdings(0b11, max_update_count=2)
     for _ in range(3):
-        holdings.apply_changes("liar", {"a": 0xFF, "b": 0b11, "c": 0b11}, 0.0)
+        holdings.apply_changes("adversary", {"a": 0xFF, "b": 0b11, "c": 0b11}, 0.0)
     assert not holdings.is_corroborated("a")
     holdings.apply_changes("first", {"a": 0b11}, 0.0)
     holdings.apply_changes("second", {"a": 0b01}, 0.0)
@@ -64,7 +64,7 @@ def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
     assert holdings.change_times.keys() == {"a", "b"}
     holdings.apply_changes("third", {"a": 0b10}, 0.0)
     assert holdings.is_durable("a")
-    holdings.remove_node("liar")
+    holdings.remove_node("adversary")
     assert not holdings.is_durable("a")
     assert (holdings.change_times.keys(), holdings.is_corroborated("a")) == ({"a"}, True)
 

@@ -80,16 +80,18 @@ async def test_a_node_cannot_obtain_an_acknowledgement_without_three_copies(tmp_
     async with ShardedCluster(tmp_path, 3) as cluster:
         header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
         update_id, signature = compute_update_id(header), sign_update(cluster, header)
-        bundle, liar = create_bundle(cluster.layout, header, signature, payload), cluster.nodes[0]
+        bundle, adversary = create_bundle(cluster.layout, header, signature, payload), cluster.nodes[0]
         for index in (0, 0, 1):
-            assert await liar.calls.push_bundle(cluster.get_node_id(index), bundle)
+            assert await adversary.calls.push_bundle(cluster.get_node_id(index), bundle)
         registration = Registration(header, signature, len(payload), is_stored=True)
         forgery = replace(registration, signature=sign_update(cluster, header, cluster.trainer_ids[1]))
         client = await cluster.get_client(cluster.get_node_id(0))
         results = await client.register_updates([registration, forgery], 0)
         assert [result.refusal.reason for result in results] == [Reason.UNAVAILABLE, Reason.SIGNATURE_INVALID]
         assert not cluster.replicas[0].ledger.view.pending
-        assert not await liar.calls.push_bundle(cluster.get_node_id(2), replace(bundle, signature=forgery.signature))
+        assert not await adversary.calls.push_bundle(
+            cluster.get_node_id(2), replace(bundle, signature=forgery.signature)
+        )
         monkeypatch.setattr(slices, "ABANDONED_SECONDS", 0.0)
         await wait_until(lambda: not any(node.log.get_mask(update_id) for node in cluster.nodes.values()))
 

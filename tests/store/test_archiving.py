@@ -326,15 +326,15 @@ async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_pa
             patch.setattr("volary.store.segments.catalog.SEGMENT_VERSION_COUNT", 1024)
             await cluster.advance_head(7)
             await cluster.wait_for_retention()
-            liar, manifests = FaultyReplica(cluster.replicas[0], patch), await cluster.admin.get_manifests(0, 7)
+            adversary, manifests = FaultyReplica(cluster.replicas[0], patch), await cluster.admin.get_manifests(0, 7)
             parent = compute_hash(manifests[0])
             for data in manifests[1:]:
                 data = encode_object(replace(decode_object(data, Manifest), parent=parent, delta_size=1))
                 parent = compute_hash(data)
-                await liar.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, parent, memoryview(data)))
+                await adversary.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, parent, memoryview(data)))
             for replica in cluster.replicas.values():
                 await replica.chain_verifier.verify_head()
-            await liar.write_ledger(head=replace(liar.replica.ledger.view.head, hash=parent))
+            await adversary.write_ledger(head=replace(adversary.replica.ledger.view.head, hash=parent))
             await wait_until(lambda: all(item.chain.get_hash(7) == parent for item in cluster.replicas.values()))
         for replica in cluster.replicas.values():
             with pytest.raises(UnavailableError, match="does not descend"):
@@ -342,13 +342,13 @@ async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_pa
             assert replica.archiver.find_catalog(3) is None
 
 
-async def verify_discarded_buffer(cluster, liar, update_id, value):
-    """Let replica 1 verify a seal of `liar` that rejects the inbox entry `value` without reading its payload."""
-    trainer_key, head = INBOX_PREFIX + cluster.trainer_ids[0], (await liar.replica.ledger.refresh()).head
-    parent_seal = decode_object(liar.replica.chain.get_manifests(head.version, head.version)[0], Manifest).seal
+async def verify_discarded_buffer(cluster, adversary, update_id, value):
+    """Let replica 1 verify a seal of `adversary` that rejects the inbox entry `value` without reading its payload."""
+    trainer_key, head = INBOX_PREFIX + cluster.trainer_ids[0], (await adversary.replica.ledger.refresh()).head
+    parent_seal = decode_object(adversary.replica.chain.get_manifests(head.version, head.version)[0], Manifest).seal
     seal = replace(parent_seal, version=head.version + 1, cut=CUT_AT_OWN_REVISION, is_discarded=True)
     puts = [(trainer_key, encode_object(InboxValue(update_id, 1, *value))), (SEAL_KEY, encode_versioned(seal))]
-    await liar.replica.supervisor.metadata.transact([Transaction([], puts)])
+    await adversary.replica.supervisor.metadata.transact([Transaction([], puts)])
     replica = cluster.replicas[1]
     await replica.chain_verifier.verify_buffer((await replica.ledger.refresh()).get_sealed_buffer())
 
@@ -357,21 +357,24 @@ async def test_replay_of_an_archived_update_is_not_signed(tmp_path, monkeypatch)
     async with start_aged_cluster(tmp_path, 3, head_version=7) as (cluster, _):
         for replica in cluster.replicas.values():
             monkeypatch.setattr(replica.committer, "_compute_version", refuse_repair)
-        liar, header = FaultyReplica(cluster.replicas[0], monkeypatch), cluster.create_update(cluster.trainer_ids[0])[0]
+        adversary, header = (
+            FaultyReplica(cluster.replicas[0], monkeypatch),
+            cluster.create_update(cluster.trainer_ids[0])[0],
+        )
         update_id, recent_header = compute_update_id(header), replace(header, base_version=7)
         replays = [(0, header), (7, header), (7, recent_header), (7, None)]
         with monkeypatch.context() as patch:
             patch.setattr(archive_directory.ArchiveDirectory, "find_locations", refuse_repair)
-            await verify_discarded_buffer(cluster, liar, compute_update_id(recent_header), (7, recent_header))
+            await verify_discarded_buffer(cluster, adversary, compute_update_id(recent_header), (7, recent_header))
             for value in replays:
                 with pytest.raises(UnavailableError, match="cannot search every archived version"):
-                    await verify_discarded_buffer(cluster, liar, update_id, value)
+                    await verify_discarded_buffer(cluster, adversary, update_id, value)
         for value in replays:
             with pytest.raises(UnavailableError, match="already has an outcome in version 1"):
-                await verify_discarded_buffer(cluster, liar, update_id, value)
+                await verify_discarded_buffer(cluster, adversary, update_id, value)
         future_header = replace(header, base_version=8)
         with pytest.raises(UnavailableError, match="later base_version 8"):
-            await verify_discarded_buffer(cluster, liar, compute_update_id(future_header), (8, future_header))
+            await verify_discarded_buffer(cluster, adversary, compute_update_id(future_header), (8, future_header))
 
 
 async def test_read_errors_in_the_archive_end_without_a_restart(tmp_path, monkeypatch):

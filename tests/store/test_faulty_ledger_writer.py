@@ -36,13 +36,13 @@ async def cluster(tmp_path):
 
 
 @pytest.fixture
-def liar(cluster, monkeypatch):
+def adversary(cluster, monkeypatch):
     return FaultyReplica(cluster.replicas[0], monkeypatch)
 
 
-async def store_chain_blob(liar, value):
+async def store_chain_blob(adversary, value):
     data = encode_object(value)
-    await liar.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
+    await adversary.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
     return compute_hash(data)
 
 
@@ -61,9 +61,9 @@ async def assert_no_head_is_signed(cluster, cause):
 
 
 @pytest.mark.parametrize("signer", ["nobody", "the replica", "another trainer", "the trainer, for another update"])
-async def test_forged_updates_are_not_merged(cluster, liar, monkeypatch, signer):
+async def test_forged_updates_are_not_merged(cluster, adversary, monkeypatch, signer):
     monkeypatch.setattr(payload_repair, "REUPLOAD_GRACE_SECONDS", 0.5)
-    liar.replace_method("scheduler._is_due", lambda *_: False)
+    adversary.replace_method("scheduler._is_due", lambda *_: False)
     updates = []
     for trainer in cluster.trainer_ids[:3]:
         header, payload = cluster.create_update(trainer, 2, 1)
@@ -74,25 +74,25 @@ async def test_forged_updates_are_not_merged(cluster, liar, monkeypatch, signer)
         signature = None if signer == "nobody" else Signature(signed.certificate, signed.signature)
         blob = Blob(BlobKind.UPDATE, update_id, memoryview(encode_envelope(header, payload, signature)))
         with pytest.raises(UnavailableError):
-            await liar.replica.blobs.store_on_majority(blob)
-        await liar.replica.blobs.store_locally(blob)
-    await liar.write_ledger(updates=updates)
+            await adversary.replica.blobs.store_on_majority(blob)
+        await adversary.replica.blobs.store_locally(blob)
+    await adversary.write_ledger(updates=updates)
     admin = await cluster.connect(cluster.admin_id, 1)
     await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
     outcomes = [await admin.get_outcome(update_id) for update_id, _ in updates]
     assert {(outcome.state, outcome.reason) for outcome in outcomes} == {(UpdateState.REJECTED, "payload_unavailable")}
 
 
-async def test_wrong_step_result_gets_no_certificate(cluster, liar, monkeypatch):
-    run_step, errors, has_liar_started = liar.replica.step_process.run_step, [], asyncio.Event()
+async def test_wrong_step_result_gets_no_certificate(cluster, adversary, monkeypatch):
+    run_step, errors, has_adversary_started = adversary.replica.step_process.run_step, [], asyncio.Event()
 
-    async def run_after_liar(run_honest_step, buffer):
-        await has_liar_started.wait()
+    async def run_after_adversary(run_honest_step, buffer):
+        await has_adversary_started.wait()
         return await run_honest_step(buffer)
 
     async def run_wrong_step(buffer):
         if buffer.seal.version == 2:
-            has_liar_started.set()
+            has_adversary_started.set()
         result = (response := await run_step(buffer)).result
         manifest = encode_object(replace(decode_object(result.manifest, Manifest), lookahead=1000.0))
         return replace(response, result=dataclasses.replace(result, manifest=manifest))
@@ -101,17 +101,17 @@ async def test_wrong_step_result_gets_no_certificate(cluster, liar, monkeypatch)
         errors.append(manifest_hash)
         raise UnavailableError("the test keeps this commit out of the ledger")
 
-    for process in (replica.step_process for replica in cluster.replicas.values() if replica is not liar.replica):
-        monkeypatch.setattr(process, "run_step", functools.partial(run_after_liar, process.run_step))
-    liar.replace_method("step_process.run_step", run_wrong_step)
-    liar.replace_method("ledger.commit_version", refuse_commit)
-    liar.replace_method("scheduler._get_rank", lambda: 0)
+    for process in (replica.step_process for replica in cluster.replicas.values() if replica is not adversary.replica):
+        monkeypatch.setattr(process, "run_step", functools.partial(run_after_adversary, process.run_step))
+    adversary.replace_method("step_process.run_step", run_wrong_step)
+    adversary.replace_method("ledger.commit_version", refuse_commit)
+    adversary.replace_method("scheduler._get_rank", lambda: 0)
     head = await cluster.commit_versions()
-    await wait_until(lambda: (computed := liar.replica.committer._computed) and computed[0].seal.version == 2)
-    wrong_hash = compute_hash(liar.replica.committer._computed[1].manifest)
+    await wait_until(lambda: (computed := adversary.replica.committer._computed) and computed[0].seal.version == 2)
+    wrong_hash = compute_hash(adversary.replica.committer._computed[1].manifest)
     assert head.head.hash != wrong_hash
-    await liar.replica.certifier.certify(statement := StepStatement(0, 2, wrong_hash))
-    assert statement in liar.refusals
+    await adversary.replica.certifier.certify(statement := StepStatement(0, 2, wrong_hash))
+    assert statement in adversary.refusals
 
 
 @pytest.mark.parametrize(
@@ -123,38 +123,42 @@ async def test_wrong_step_result_gets_no_certificate(cluster, liar, monkeypatch)
         ("own roster", "expected admin"),
     ],
 )
-async def test_forged_commit_is_not_signed(cluster, liar, certificate, cause):
-    view, parent = liar.replica.ledger.view, cluster.head
+async def test_forged_commit_is_not_signed(cluster, adversary, certificate, cause):
+    view, parent = adversary.replica.ledger.view, cluster.head
     seal = replace(parent.manifest.seal, version=2)
     manifest_hash = await store_chain_blob(
-        liar, replace(parent.manifest, version=2, parent=parent.head.hash, seal=seal)
+        adversary, replace(parent.manifest, version=2, parent=parent.head.hash, seal=seal)
     )
-    own_roster = replace(view.roster, members={liar.replica.member_id: view.roster.members[liar.replica.member_id]})
-    statement = liar.sign_alone(StepStatement(0, 2, manifest_hash))
+    own_roster = replace(
+        view.roster, members={adversary.replica.member_id: view.roster.members[adversary.replica.member_id]}
+    )
+    statement = adversary.sign_alone(StepStatement(0, 2, manifest_hash))
     certificates = {
         "none": [],
         "own": [StepCertificate(statement, view.roster_hash)],
         "parent's": [view.head.certificate],
-        "own roster": [StepCertificate(statement, await store_chain_blob(liar, liar.replica.signer.sign(own_roster)))],
+        "own roster": [
+            StepCertificate(statement, await store_chain_blob(adversary, adversary.replica.signer.sign(own_roster)))
+        ],
     }[certificate]
-    await liar.write_ledger(head=LedgerHead(2, manifest_hash, view.head.cut, *certificates), seal=seal)
+    await adversary.write_ledger(head=LedgerHead(2, manifest_hash, view.head.cut, *certificates), seal=seal)
     await assert_no_head_is_signed(cluster, cause)
 
 
-async def test_earlier_head_is_not_signed_again_after_a_restart(cluster, liar):
-    head, seal = liar.replica.ledger.view.head, liar.replica.ledger.view.seal
+async def test_earlier_head_is_not_signed_again_after_a_restart(cluster, adversary):
+    head, seal = adversary.replica.ledger.view.head, adversary.replica.ledger.view.seal
     await cluster.commit_versions()
     for index in (1, 2):
         await cluster.replicas[index].ledger.refresh()
         await cluster.replicas[index].chain_verifier.verify_head()
     await cluster.stop_replica(2)
     await cluster.start_replicas(2)
-    await liar.write_ledger(head=head, seal=seal)
+    await adversary.write_ledger(head=head, seal=seal)
     await assert_no_head_is_signed(cluster, "does not descend from version 2")
 
 
 @pytest.mark.parametrize(
-    ("lie", "cause"),
+    ("fault", "cause"),
     [
         ("rule", "rule is mean"),
         ("f", "max_byzantine_count is 1"),
@@ -162,17 +166,17 @@ async def test_earlier_head_is_not_signed_again_after_a_restart(cluster, liar):
         ("replay", "already has an outcome in version 1"),
     ],
 )
-async def test_invalid_seal_is_not_signed(cluster, liar, lie, cause):
-    liar.replace_method("scheduler._is_due", lambda *_: False)
+async def test_invalid_seal_is_not_signed(cluster, adversary, fault, cause):
+    adversary.replace_method("scheduler._is_due", lambda *_: False)
     manifest = cluster.head.manifest
     changes = {
         "rule": {"rule": "mean"},
         "f": {"max_byzantine_count": 1},
         "rule state": {"rollback": Rollback(0, manifest.record_hash, "0" * 64, cluster.admin_id)},
         "replay": {},
-    }[lie]
-    headers = [cluster.create_update(trainer)[0] for trainer in cluster.trainer_ids[:3] if lie == "replay"]
-    await liar.write_ledger(
+    }[fault]
+    headers = [cluster.create_update(trainer)[0] for trainer in cluster.trainer_ids[:3] if fault == "replay"]
+    await adversary.write_ledger(
         seal=replace(manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, **changes),
         updates=[(compute_update_id(header), header) for header in headers],
     )
@@ -182,5 +186,5 @@ async def test_invalid_seal_is_not_signed(cluster, liar, lie, cause):
         with pytest.raises(UnavailableError, match=cause):
             await asyncio.wait_for(replica.committer.wait_for_step(2), 60)
     statement = StepStatement(0, 2, compute_hash(replica.committer._computed[1].manifest))
-    await liar.replica.certifier.certify(statement)
-    assert statement in liar.refusals
+    await adversary.replica.certifier.certify(statement)
+    assert statement in adversary.refusals

@@ -40,7 +40,7 @@ async def cluster(tmp_path):
 
 
 @pytest.fixture
-def liar(cluster, monkeypatch):
+def adversary(cluster, monkeypatch):
     return FaultyReplica(cluster.replicas[0], monkeypatch)
 
 
@@ -48,55 +48,55 @@ def return_value(value):
     return lambda *_: asyncio.sleep(0, value)
 
 
-async def connect_to_liar(cluster, member_id):
+async def connect_to_adversary(cluster, member_id):
     return await cluster.connect(member_id, 0, timeout=0)
 
 
-async def connect_to_liar_first(cluster, member_id):
+async def connect_to_adversary_first(cluster, member_id):
     client = await cluster.connect(member_id)
     for endpoint in client.replicas.rank_endpoints():
         endpoint.rank = cluster.urls.index(endpoint.url)
     return client
 
 
-def assert_refused(liar, statement_type):
-    assert any(isinstance(statement, statement_type) for statement in liar.refusals)
+def assert_refused(adversary, statement_type):
+    assert any(isinstance(statement, statement_type) for statement in adversary.refusals)
 
 
-@pytest.mark.parametrize("lie", ["later version", "other manifest", "rollback", "later epoch"])
-async def test_forged_head_is_not_accepted(cluster, liar, lie):
-    true = liar.replica.publisher.publication
-    manifest = replace(cluster.head.manifest, delta_hash="0" * 64, version=2 if lie == "later version" else 1)
-    data = encode_object(manifest) if lie in ("later version", "other manifest") else true.manifest
-    fields = {"rollback_version": int(lie == "rollback"), "epoch": int(lie == "later epoch")}
+@pytest.mark.parametrize("fault", ["later version", "other manifest", "rollback", "later epoch"])
+async def test_forged_head_is_not_accepted(cluster, adversary, fault):
+    true = adversary.replica.publisher.publication
+    manifest = replace(cluster.head.manifest, delta_hash="0" * 64, version=2 if fault == "later version" else 1)
+    data = encode_object(manifest) if fault in ("later version", "other manifest") else true.manifest
+    fields = {"rollback_version": int(fault == "rollback"), "epoch": int(fault == "later epoch")}
     statement = replace(true.statement, version=manifest.version, hash=compute_hash(data), **fields)
     forged = dataclasses.replace(true, statement=statement, manifest=data)
-    liar.replace_method("publisher.wait_for_head", return_value(forged))
+    adversary.replace_method("publisher.wait_for_head", return_value(forged))
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
-        await (await connect_to_liar(cluster, cluster.admin_id)).poll_head()
-    assert_refused(liar, HeadStatement)
-    assert (await (await connect_to_liar_first(cluster, cluster.admin_id)).poll_head()).head == cluster.head.head
+        await (await connect_to_adversary(cluster, cluster.admin_id)).poll_head()
+    assert_refused(adversary, HeadStatement)
+    assert (await (await connect_to_adversary_first(cluster, cluster.admin_id)).poll_head()).head == cluster.head.head
 
 
 @pytest.mark.parametrize("replays_certificate", [False, True])
-async def test_outdated_head_fails_a_first_read_and_a_later_poll(cluster, liar, monkeypatch, replays_certificate):
-    reader, outdated = await connect_to_liar(cluster, cluster.admin_id), liar.replica.publisher.publication
+async def test_outdated_head_fails_a_first_read_and_a_later_poll(cluster, adversary, monkeypatch, replays_certificate):
+    reader, outdated = await connect_to_adversary(cluster, cluster.admin_id), adversary.replica.publisher.publication
     certificate = (await reader.poll_head()).response.head
     await cluster.commit_versions()
-    liar.replace_method("publisher.wait_for_head", return_value(outdated))
+    adversary.replace_method("publisher.wait_for_head", return_value(outdated))
     if replays_certificate:
-        liar.replace_method("certifier.certify", return_value(certificate))
+        adversary.replace_method("certifier.certify", return_value(certificate))
     monkeypatch.setattr(store_client, "FRESHNESS_INTERVAL_SECONDS", 0)
     error_type, message = (IntegrityError, "nonce") if replays_certificate else (UnavailableError, TOO_FEW_SIGNATURES)
-    for client, after in ((await connect_to_liar(cluster, cluster.admin_id), -1), (reader, 1)):
+    for client, after in ((await connect_to_adversary(cluster, cluster.admin_id), -1), (reader, 1)):
         with pytest.raises(error_type, match=message):
             await client.poll_head(after)
 
 
 @pytest.mark.parametrize("lists_nonce", [False, True])
-async def test_shared_certificate_proves_only_its_own_nonces(cluster, liar, lists_nonce):
-    fresh_heads, nonces = liar.replica.fresh_heads, ("a" * 32, "b" * 32)
-    publication, certify_head = liar.replica.publisher.publication, fresh_heads.certify_head
+async def test_shared_certificate_proves_only_its_own_nonces(cluster, adversary, lists_nonce):
+    fresh_heads, nonces = adversary.replica.fresh_heads, ("a" * 32, "b" * 32)
+    publication, certify_head = adversary.replica.publisher.publication, fresh_heads.certify_head
     results = await asyncio.gather(*(certify_head(publication, nonce) for nonce in nonces))
     assert [result.nonces for result in results] == [nonces] * 2
 
@@ -106,10 +106,10 @@ async def test_shared_certificate_proves_only_its_own_nonces(cluster, liar, list
     async def replay_certificate(publication, nonce):
         return results[0]._replace(nonces=(*nonces, nonce) if lists_nonce else nonces)
 
-    client = await connect_to_liar(cluster, cluster.admin_id)
-    liar.replace_method("fresh_heads.certify_head", share_certificate)
+    client = await connect_to_adversary(cluster, cluster.admin_id)
+    adversary.replace_method("fresh_heads.certify_head", share_certificate)
     assert len((await client.poll_head()).response.nonces) == 2
-    liar.replace_method("fresh_heads.certify_head", replay_certificate)
+    adversary.replace_method("fresh_heads.certify_head", replay_certificate)
     with pytest.raises(IntegrityError, match="nonce"):
         await client.poll_head()
 
@@ -130,33 +130,37 @@ async def test_late_signer_of_a_bare_majority_is_asked_again(cluster, monkeypatc
 
 
 @pytest.mark.parametrize("reuses_certificate", [False, True])
-async def test_forged_snapshot_is_not_exported(cluster, liar, reuses_certificate):
+async def test_forged_snapshot_is_not_exported(cluster, adversary, reuses_certificate):
     admin = await cluster.connect(cluster.admin_id, 1)
     *_, expected = await download_version(admin, 1)
     if reuses_certificate:
-        statement = liar.replica.confirmations.describe_model(describe_snapshot(1, expected))
-        liar.replace_method("certifier.certify_once", return_value(await liar.replica.certifier.certify(statement)))
-    await liar.replica.snapshots.store_model(1, np.full_like(expected, 1000))
-    liar.replace_method("snapshots.replace_outvoted_snapshots", return_value(None))
-    liar.replace_method("archive.find_base_snapshot", return_value(describe_snapshot(1, np.full_like(expected, 1000))))
+        statement = adversary.replica.confirmations.describe_model(describe_snapshot(1, expected))
+        adversary.replace_method(
+            "certifier.certify_once", return_value(await adversary.replica.certifier.certify(statement))
+        )
+    await adversary.replica.snapshots.store_model(1, np.full_like(expected, 1000))
+    adversary.replace_method("snapshots.replace_outvoted_snapshots", return_value(None))
+    adversary.replace_method(
+        "archive.find_base_snapshot", return_value(describe_snapshot(1, np.full_like(expected, 1000)))
+    )
     client = await cluster.connect(cluster.admin_id, 0, timeout=3)
     with pytest.raises((IntegrityError, UnavailableError), match=f"{TOO_FEW_SIGNATURES}|not that of the snapshot"):
         await download_version(client, 1)
-    *_, model = await download_version(await connect_to_liar_first(cluster, cluster.admin_id), 1)
+    *_, model = await download_version(await connect_to_adversary_first(cluster, cluster.admin_id), 1)
     assert np.array_equal(model, expected)
 
 
-async def test_honest_replica_copies_no_forged_snapshot(cluster, liar):
+async def test_honest_replica_copies_no_forged_snapshot(cluster, adversary):
     forged = describe_snapshot(1, np.full(cluster.layout.size, 1000, np.float32))
-    liar.replace_method("snapshots.replace_outvoted_snapshots", return_value(None))
-    await liar.replica.snapshots.store_model(1, np.full(cluster.layout.size, 1000, np.float32))
-    assert await liar.replica.snapshots.find_intact_snapshot(1) == forged
+    adversary.replace_method("snapshots.replace_outvoted_snapshots", return_value(None))
+    await adversary.replica.snapshots.store_model(1, np.full(cluster.layout.size, 1000, np.float32))
+    assert await adversary.replica.snapshots.find_intact_snapshot(1) == forged
     snapshots = cluster.replicas[1].snapshots
     assert await snapshots.find_snapshot(1) is None
     assert (await snapshots.find_peer_snapshot(1)).version == 0
 
 
-async def test_only_the_true_model_gets_a_certificate(cluster, liar):
+async def test_only_the_true_model_gets_a_certificate(cluster, adversary):
     client = await cluster.connect(cluster.trainer_ids[0], 0, timeout=3)
     manifest, _, model = await download_version(client)
     model_hash = describe_snapshot(1, model).model_hash
@@ -166,57 +170,57 @@ async def test_only_the_true_model_gets_a_certificate(cluster, liar):
     assert statement == ModelStatement(0, manifest.genesis_hash, 1, cluster.head.head.hash, model_hash)
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
         await client.certify_model(manifest, "0" * 64)
-    assert_refused(liar, ModelStatement)
+    assert_refused(adversary, ModelStatement)
 
 
-async def test_dropped_update_is_not_acknowledged(cluster, liar):
+async def test_dropped_update_is_not_acknowledged(cluster, adversary):
     header, payload = cluster.create_update(trainer := cluster.trainer_ids[3], 1, 1)
     update_id = compute_update_id(header)
-    liar.replace_method("submissions.submit_update", return_value(Acknowledgement(0, update_id, trainer, 1, 1)))
-    client = await connect_to_liar(cluster, trainer)
+    adversary.replace_method("submissions.submit_update", return_value(Acknowledgement(0, update_id, trainer, 1, 1)))
+    client = await connect_to_adversary(cluster, trainer)
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
         await client.submit_update(header, payload)
     assert client.witness.acknowledgement is None
-    assert_refused(liar, Acknowledgement)
-    await (await connect_to_liar_first(cluster, trainer)).submit_update(header, payload)
+    assert_refused(adversary, Acknowledgement)
+    await (await connect_to_adversary_first(cluster, trainer)).submit_update(header, payload)
     assert update_id in (await cluster.replicas[1].ledger.refresh()).pending
 
 
-async def test_update_without_a_stored_payload_is_not_acknowledged(cluster, liar):
+async def test_update_without_a_stored_payload_is_not_acknowledged(cluster, adversary):
     header, payload = cluster.create_update(trainer := cluster.trainer_ids[3], 1, 1)
-    liar.replace_method("blobs.store_on_majority", return_value(None))
+    adversary.replace_method("blobs.store_on_majority", return_value(None))
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
-        await (await connect_to_liar(cluster, trainer)).submit_update(header, payload)
+        await (await connect_to_adversary(cluster, trainer)).submit_update(header, payload)
     assert compute_update_id(header) in (await cluster.replicas[1].ledger.refresh()).pending
 
 
-@pytest.mark.parametrize("lie", ["merged", "weight", "pending", "unknown"])
-async def test_false_outcome_is_not_accepted(cluster, liar, lie, monkeypatch):
+@pytest.mark.parametrize("fault", ["merged", "weight", "pending", "unknown"])
+async def test_false_outcome_is_not_accepted(cluster, adversary, fault, monkeypatch):
     trainer = cluster.trainer_ids[0]
-    update_id = "1" * 64 if lie == "merged" else compute_update_id(cluster.create_update(trainer)[0])
+    update_id = "1" * 64 if fault == "merged" else compute_update_id(cluster.create_update(trainer)[0])
     outcome = {
         "merged": Outcome(update_id, UpdateState.MERGED, trainer, 1, 1.0),
-        "weight": replace(await liar.replica.outcomes.find_outcome(update_id), weight=0.125),
+        "weight": replace(await adversary.replica.outcomes.find_outcome(update_id), weight=0.125),
         "pending": Outcome(update_id, UpdateState.PENDING, trainer),
         "unknown": Outcome(update_id, UpdateState.UNKNOWN),
-    }[lie]
-    liar.replace_method("outcomes.find_outcome", return_value(outcome))
-    monkeypatch.setattr(liar.replica.publisher.publication.outcomes, "find_outcome", lambda _: outcome)
-    client = await connect_to_liar(cluster, trainer)
+    }[fault]
+    adversary.replace_method("outcomes.find_outcome", return_value(outcome))
+    monkeypatch.setattr(adversary.replica.publisher.publication.outcomes, "find_outcome", lambda _: outcome)
+    client = await connect_to_adversary(cluster, trainer)
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
         await client.get_outcome(update_id)
-    assert_refused(liar, OutcomeStatement)
+    assert_refused(adversary, OutcomeStatement)
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
         await client.poll_head(update_id=update_id)
-    certify = liar.replica.certifier.certify
-    liar.replace_method(
+    certify = adversary.replica.certifier.certify
+    adversary.replace_method(
         "certifier.certify", lambda item, *_: asyncio.sleep(0) if isinstance(item, OutcomeStatement) else certify(item)
     )
     with pytest.raises(IntegrityError, match="has no certificate"):
         await client.poll_head(update_id=update_id)
     await client.poll_head()
     polled = (await client.poll_head(1, update_id=update_id)).response.outcome
-    assert (polled.state, polled.version) == (UpdateState.UNKNOWN if lie == "unknown" else UpdateState.PENDING, None)
+    assert (polled.state, polled.version) == (UpdateState.UNKNOWN if fault == "unknown" else UpdateState.PENDING, None)
 
 
 async def test_outcome_of_the_head_needs_no_certificate_of_its_own(cluster):
@@ -232,20 +236,20 @@ async def test_outcome_of_the_head_needs_no_certificate_of_its_own(cluster):
 
 
 @pytest.mark.parametrize("forges_root", [False, True])
-async def test_outcome_from_a_forged_tree_is_not_accepted(cluster, liar, forges_root):
+async def test_outcome_from_a_forged_tree_is_not_accepted(cluster, adversary, forges_root):
     update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])
     record = VersionRecord((MergedUpdate(update_id, trainer, 0, 0.125),), salt="1" * 64)
-    true, tree = liar.replica.publisher.publication, OutcomeTree(1, record)
+    true, tree = adversary.replica.publisher.publication, OutcomeTree(1, record)
     statement = replace(true.statement, outcome_root=tree.root) if forges_root else true.statement
     forged = dataclasses.replace(true, statement=statement, outcomes=tree)
-    liar.replace_method("publisher.wait_for_head", return_value(forged))
+    adversary.replace_method("publisher.wait_for_head", return_value(forged))
     error_type, message = (UnavailableError, TOO_FEW_SIGNATURES) if forges_root else (IntegrityError, "not in version")
     with pytest.raises(error_type, match=message):
-        await (await connect_to_liar(cluster, trainer)).poll_head(update_id=update_id)
+        await (await connect_to_adversary(cluster, trainer)).poll_head(update_id=update_id)
 
 
 @pytest.mark.parametrize("change", ["pin", "unpin", "reset", "roster"])
-async def test_admin_change_that_a_replica_drops_is_made_at_another(cluster, liar, change):
+async def test_admin_change_that_a_replica_drops_is_made_at_another(cluster, adversary, change):
     roster, signed = await (honest_admin := await cluster.connect(cluster.admin_id, 1)).get_roster()
     roster = replace(roster, number=1, parent=compute_roster_hash(signed))
     signed = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
@@ -262,35 +266,39 @@ async def test_admin_change_that_a_replica_drops_is_made_at_another(cluster, lia
             compute_roster_hash(signed),
         ),
     }[change]
-    liar.replace_method(method, lambda *_, **__: asyncio.sleep(0))
+    adversary.replace_method(method, lambda *_, **__: asyncio.sleep(0))
     with pytest.raises(UnavailableError, match="does not confirm"):
-        await apply_change(await connect_to_liar(cluster, cluster.admin_id))
-    await apply_change(await connect_to_liar_first(cluster, cluster.admin_id))
+        await apply_change(await connect_to_adversary(cluster, cluster.admin_id))
+    await apply_change(await connect_to_adversary_first(cluster, cluster.admin_id))
     assert getattr(await honest_admin.get_state(), field) == expected
 
 
-@pytest.mark.parametrize("lie", [{"evaluation": EvaluationStatus(best=VersionQuality(1, 0.0, 0.9, 3))}, {"pins": (1,)}])
-async def test_false_state_is_not_accepted(cluster, liar, lie):
-    certify = liar.replica.certifier.certify
-    liar.replace_method("certifier.certify", lambda statement: certify(replace(statement, **lie)))
+@pytest.mark.parametrize(
+    "fault", [{"evaluation": EvaluationStatus(best=VersionQuality(1, 0.0, 0.9, 3))}, {"pins": (1,)}]
+)
+async def test_false_state_is_not_accepted(cluster, adversary, fault):
+    certify = adversary.replica.certifier.certify
+    adversary.replace_method("certifier.certify", lambda statement: certify(replace(statement, **fault)))
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
-        await (await connect_to_liar(cluster, cluster.admin_id)).get_state()
-    assert_refused(liar, StateStatement)
+        await (await connect_to_adversary(cluster, cluster.admin_id)).get_state()
+    assert_refused(adversary, StateStatement)
 
 
-async def test_statements_of_one_replica_do_not_halt_the_store(cluster, liar):
-    head = liar.sign_alone(HeadStatement(0, 10**9, "0" * 64))
-    acknowledgement = liar.sign_alone(Acknowledgement(0, "0" * 64, cluster.trainer_ids[0], 9, 1))
+async def test_statements_of_one_replica_do_not_halt_the_store(cluster, adversary):
+    head = adversary.sign_alone(HeadStatement(0, 10**9, "0" * 64))
+    acknowledgement = adversary.sign_alone(Acknowledgement(0, "0" * 64, cluster.trainer_ids[0], 9, 1))
     await (await cluster.connect(cluster.replica_ids[0], 1)).present_witness(Witness(head, acknowledgement))
     assert (await cluster.commit_versions()).head.version == 2
 
 
 @pytest.mark.parametrize("answer", [Verdict.REFUTED, Verdict.PENDING, b"no signature", None])
-async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, liar, answer):
+async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, adversary, answer):
     async def withhold_signatures(bodies):
-        return Answers(liar.replica.signer.certificate, [answer] * len(bodies)) if answer else await asyncio.Future()
+        return (
+            Answers(adversary.replica.signer.certificate, [answer] * len(bodies)) if answer else await asyncio.Future()
+        )
 
-    liar.replace_method("confirmations.answer_statements", withhold_signatures)
+    adversary.replace_method("confirmations.answer_statements", withhold_signatures)
     assert (await cluster.commit_versions(2)).head.version == 3
     assert (await download_version(await cluster.connect(cluster.admin_id, 1)))[0].version == 3
 

@@ -64,8 +64,8 @@ def test_trainer_that_prefers_a_removed_replica_submits_to_a_current_one(tmp_pat
         assert [cluster.replicas[index].ledger.view.head.version for index in (0, 1)] == [0, 2]
 
 
-@pytest.mark.parametrize("lie", ["none", "refuses blobs", "never finishes", "names an unknown roster"])
-def test_running_trainer_leaves_a_removed_replica_that_obstructs_the_roster(tmp_path, monkeypatch, lie):
+@pytest.mark.parametrize("fault", ["none", "refuses blobs", "never finishes", "names an unknown roster"])
+def test_running_trainer_leaves_a_removed_replica_that_obstructs_the_roster(tmp_path, monkeypatch, fault):
     monkeypatch.setattr(follower, "ROSTER_CONFIRMATION_SECONDS", 0.5)
     monkeypatch.setattr("volary.client.store_client.ROSTER_QUERY_TIMEOUT_SECONDS", 3)
     monkeypatch.setattr(follower, "_SHORT_POLL_SECONDS", 0.1)
@@ -74,17 +74,17 @@ def test_running_trainer_leaves_a_removed_replica_that_obstructs_the_roster(tmp_
         rank_endpoints, send_request = ReplicaSet.rank_endpoints, Transport.send_request
         is_removed, false_heads = False, []
 
-        async def send_to_liar(transport, url, request, *arguments):
+        async def send_to_adversary(transport, url, request, *arguments):
             """Until `is_removed`, the trainer reaches only the old replica."""
-            if url == new_url and not (is_removed and (false_heads or lie != "names an unknown roster")):
+            if url == new_url and not (is_removed and (false_heads or fault != "names an unknown roster")):
                 raise UnavailableError("connection refused")
             is_lying = is_removed and url == old_url
-            if is_lying and lie == "refuses blobs" and request.path.startswith("/v1/blobs"):
+            if is_lying and fault == "refuses blobs" and request.path.startswith("/v1/blobs"):
                 raise RefusalError(Reason.BAD_REQUEST, "no")
-            if is_lying and lie == "never finishes" and request.path == "/v1/head":
+            if is_lying and fault == "never finishes" and request.path == "/v1/head":
                 await asyncio.Event().wait()
             body = await send_request(transport, url, request, *arguments)
-            if is_lying and lie == "names an unknown roster" and request.path.startswith("/v1/head?"):
+            if is_lying and fault == "names an unknown roster" and request.path.startswith("/v1/head?"):
                 false_heads.append(body := json.dumps(json.loads(body) | {"roster_hash": "0" * 64}).encode())
             return body
 
@@ -92,7 +92,7 @@ def test_running_trainer_leaves_a_removed_replica_that_obstructs_the_roster(tmp_
             return sorted(rank_endpoints(*arguments), key=lambda item: (item.penalty_end, item.url != old_url))
 
         monkeypatch.setattr(ReplicaSet, "rank_endpoints", prefer_old_url)
-        monkeypatch.setattr(Transport, "send_request", send_to_liar)
+        monkeypatch.setattr(Transport, "send_request", send_to_adversary)
         with RecordedTrainer(cluster, replica_urls=(old_url, new_url)) as trainer:
             trainer.synchronize()
             is_removed, shared = True, trainer._session.shared

@@ -54,7 +54,7 @@ from volary.limits import raise_descriptor_limit
 from volary.operations.admin_log import open_admin_log
 from volary.operations.administration import change_roster, extend_certificate_file
 from volary.operations.creation import ReplicaRequest, create_consortium
-from volary.operations.enrollment import Enrollment, Grant, list_request_paths
+from volary.operations.issuance import Grant, Issuance, list_request_paths
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, has_listed_ports, write_signing_request
 from volary.protocol.errors import InputError
@@ -168,9 +168,9 @@ def add_applicants(
 ) -> None:
     """Add members. Writes NAME.crt, NAME.toml and authority.crt beside each request."""
 
-    def add_with_record_counts(enrollment: Enrollment, roster: Roster, chain_id: str) -> Roster:
-        counts = dict.fromkeys(enrollment.applicants if record_count else (), record_count)
-        return set_record_counts(enrollment.add_applicants(roster, chain_id), counts)
+    def add_with_record_counts(issuance: Issuance, roster: Roster, chain_id: str) -> Roster:
+        counts = dict.fromkeys(issuance.applicants if record_count else (), record_count)
+        return set_record_counts(issuance.add_applicants(roster, chain_id), counts)
 
     _enroll_applicants(
         config, timeout, requests, Grant(bank, role, url, peer_url, validity_days), add_with_record_counts
@@ -191,7 +191,7 @@ def renew_certificates(
     if ExpiryMonitor(credentials).is_expired:
         extend_certificates(config, [admin_certificate])
     grant = Grant(bank, role, validity_days=validity_days)
-    _enroll_applicants(config, timeout, requests, grant, Enrollment.renew_applicants)
+    _enroll_applicants(config, timeout, requests, grant, Issuance.renew_applicants)
 
 
 @commands.command("extend")
@@ -355,15 +355,15 @@ def _resolve_targets(roster: Roster, targets: list[str]) -> set[str]:
 
 
 def _enroll_applicants(
-    config: Path, timeout: float, requests: list[Path], grant: Grant, edit: Callable[[Enrollment, Roster, str], Roster]
+    config: Path, timeout: float, requests: list[Path], grant: Grant, edit: Callable[[Issuance, Roster, str], Roster]
 ) -> None:
     credentials, requests = load_admin_config(config).credentials, list_request_paths(requests)
     raise_descriptor_limit()  # Each bank's directory is locked.
     with report_system_errors(), lock_directories(path.parent for path in requests):
-        enrollment = Enrollment(credentials, requests, grant)
-        roster, chain_id = _apply_edit(config, timeout, functools.partial(edit, enrollment))
-        config_paths = enrollment.write_files(roster, chain_id)
-    for member_id, applicant in enrollment.applicants.items():
+        issuance = Issuance(credentials, requests, grant)
+        roster, chain_id = _apply_edit(config, timeout, functools.partial(edit, issuance))
+        config_paths = issuance.write_files(roster, chain_id)
+    for member_id, applicant in issuance.applicants.items():
         paths = f"{applicant.get_path('.crt')}, {config_paths[member_id]}"
         typer.echo(f"{member_id} ({roster.members[member_id].role}): {paths}")
         if grant.url is not None and not has_listed_ports(config_paths[member_id], roster.members[member_id]):

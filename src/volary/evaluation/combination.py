@@ -1,4 +1,4 @@
-"""Means of the trainers' figures on which f liars have a bounded effect.
+"""Means of the trainers' figures on which f attackers have a bounded effect.
 
 Of n >= 2f + 1 reports, f arbitrary ones cannot move `RobustMean` outside the range of the honest values by more than
 max(1/4, f/n) of that range's width, whatever fraud counts they claim. Its values are changes between two versions on
@@ -13,13 +13,13 @@ from statistics import fmean
 import numpy as np
 from numpy.typing import NDArray
 
-MAX_LIAR_WEIGHT = 0.25
+MAX_ATTACKER_WEIGHT = 0.25
 """Of any f reports together, unless equal weights give them more."""
 
 
 def compute_weights(fraud_counts: NDArray[np.float64], max_byzantine_count: int) -> NDArray[np.float64]:
     """Return weights with sum 1, in proportion to `fraud_counts` up to a cap."""
-    max_weight = max(MAX_LIAR_WEIGHT / max(1, max_byzantine_count), 1 / len(fraud_counts))
+    max_weight = max(MAX_ATTACKER_WEIGHT / max(1, max_byzantine_count), 1 / len(fraud_counts))
     ascending = np.sort(fraud_counts)
     capped_counts = np.arange(len(ascending))[::-1]
     weight_per_fraud = ((1 - capped_counts * max_weight) / ascending.cumsum()).max()
@@ -67,7 +67,7 @@ def compute_trimmed_mean(values: Sequence[float], max_byzantine_count: int) -> t
     """Return the mean without the f highest and the f lowest values, and its largest distance from the honest mean.
 
     Whichever f values or fewer are false, the mean of the others lies between the means without the f highest and
-    without the f lowest. Weights are equal, since a claimed fraud count would double a liar's effect.
+    without the f lowest. Weights are equal, since a claimed fraud count would double an attacker's effect.
     """
     ordered, kept_count = sorted(values), len(values) - max_byzantine_count
     mean = fmean(ordered[max_byzantine_count:kept_count])
@@ -79,8 +79,8 @@ def average_without_outliers(
 ) -> RobustMean:
     """Omit the f values that are farthest from the median for their claimed sampling error, and average the others.
 
-    A liar who claims a large holdout must then stay near the median. At least 4f + 1 values remain, so that 2f can be
-    clipped and the bound holds.
+    An attacker who claims a large holdout must then stay near the median. At least 4f + 1 values remain, so that 2f
+    can be clipped and the bound holds.
     """
     distances = np.abs(np.array(values) - np.median(values)) * np.sqrt(np.array(fraud_counts, np.float64))
     omitted_count = min(max_byzantine_count, max(0, len(values) - 4 * max_byzantine_count - 1))

@@ -60,7 +60,7 @@ class _Change(msgspec.Struct, frozen=True):
 
     value: float
     confirmed_value: float
-    """Without the f most favourable reports, so that liars cannot raise it."""
+    """Without the f most favourable reports, so that attackers cannot raise it."""
     is_regression: bool
 
 
@@ -135,7 +135,7 @@ def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count:
 def _measure_change(
     pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int, drift: float
 ) -> _Change:
-    """Liars bias the mean without outliers less. If nobody lies, the outliers may be the only banks that changed.
+    """Attackers bias the mean without outliers less. Without any, the outliers may be the only banks that changed.
 
     A regression is a fall of either mean, or of more than f trainers by so much that the means would clip it.
     """
@@ -188,7 +188,7 @@ def _track_triggers(
 
 
 def _is_confirmed_high(values: Collection[float], threshold: float, max_byzantine_count: int) -> bool | None:
-    """The median reaches `threshold`, as does the mean without the f highest. None if liars could be the majority."""
+    """The median reaches `threshold`, as does the mean without the f highest. None if f values could be a majority."""
     if len(values) <= 2 * max_byzantine_count:
         return None
     confirmed_mean = statistics.fmean(sorted(values, reverse=True)[max_byzantine_count:])

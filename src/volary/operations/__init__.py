@@ -1,1 +1,1 @@
-"""What operators do: enrollment, roster changes, export and audit."""
+"""What operators do: issuing certificates, roster changes, export and audit."""

@@ -279,7 +279,7 @@ class HoldoutReporter:
         return await shared.client.send_evaluation_report(signed)
 
     def check_local_fall(self, report: EvaluationReport) -> None:
-        """Warn of harm to this trainer. The store raises no alarm for f trainers or fewer, which could be liars."""
+        """Warn of harm to this trainer. The store raises no alarm for f trainers or fewer, which could be attackers."""
         peak = self._peak_report
         if (peak is None or peak.holdout_id != report.holdout_id) and report.earlier_auprcs:
             version, auprc = report.earlier_auprcs[0]

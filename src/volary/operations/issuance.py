@@ -71,7 +71,7 @@ def list_request_paths(paths: Sequence[Path]) -> list[Path]:
     return request_paths
 
 
-class Enrollment:
+class Issuance:
     """The caller holds the lock of each request's directory.
 
     The directory of `admin.authority_certificate` holds the authority's key and the genesis directories.
