@@ -38,7 +38,7 @@ def test_updates_respect_each_budget(trainer_count, payload_size, upload_seconds
 def test_late_update_is_full_and_the_next_is_reduced_again():
     timer = start_timer(10, 1_100_000)
     assert not timer.is_update_reduced(20, 0)
-    timer.record_update(20, 10, 1_100_000)
+    timer.record_update(20, 10, 1_100_000, 0)
     assert timer.get_due_time(0) == 30
     assert timer.is_update_reduced(30, 0)
 
@@ -52,8 +52,21 @@ def test_timer_starts_with_the_work_and_shifts_only_the_first_update():
     assert timer.get_due_time(0) == float("inf")
     timer.record_start(100, 4, 1000)
     assert timer.get_due_time(0) == 105
-    timer.record_update(107, 4, 1000)
+    timer.record_update(107, 4, 1000, 0)
     assert timer.get_due_time(0) == 117
+
+
+@pytest.mark.parametrize("first_share", [0.5, 1.4])
+def test_trainers_that_an_outage_releases_together_spread_out_once(first_share):
+    timer = SubmitTimer(10, first_share)
+    timer.record_start(0, 4, 1000)
+    timer.record_update(15, 4, 1000, 0)
+    assert timer.get_due_time(0) == 25
+    timer.record_update(31, 4, 1000, 0)
+    due_time = timer.get_due_time(0)
+    assert due_time == 31 + 10 * first_share
+    timer.record_update(due_time, 4, 1000, 0)
+    assert timer.get_due_time(0) == due_time + 10
 
 
 def test_early_update_over_a_limited_link_has_half_of_the_entries(tmp_path, monkeypatch):

@@ -120,7 +120,7 @@ class SessionConnection:
         layout = self.model.layout if shared.client.storage.is_listed else None
         sequence = shared.last_sequence + 1
         update = create_update(self._member_id, sequence, base_version, rebased_version, payload, layout)
-        self._timer.record_update(time.monotonic(), self.trainer_count, len(payload))
+        self._timer.record_update(time.monotonic(), self.trainer_count, len(payload), shared.upload_seconds)
         try:
             shared.directory.save_outbox(update)
             shared.outbox = update

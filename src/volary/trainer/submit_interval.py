@@ -28,11 +28,12 @@ _MAX_REDUCED_INTERVAL_SHARE = 0.75
 class SubmitTimer:
     """`first_share` of the interval passes before the first update, so that trainers that start together spread out.
 
+    It also follows an update that was later than any such share: an outage releases all trainers together.
     Each `upload_seconds` is the duration of the last upload, scaled to a full update.
     """
 
     def __init__(self, min_seconds: float, first_share: float) -> None:
-        self._min_seconds, self._share = min_seconds, first_share
+        self._min_seconds, self._first_share, self._share = min_seconds, first_share, first_share
         self._start_time, self._trainer_count, self._payload_size, self._full_size = math.inf, 0, 0, 0
 
     def record_start(self, now: float, trainer_count: int, payload_size: int) -> None:
@@ -40,19 +41,23 @@ class SubmitTimer:
         self._start_time, self._trainer_count = now, trainer_count
         self._payload_size = self._full_size = payload_size
 
-    def record_update(self, now: float, trainer_count: int, payload_size: int) -> None:
-        self._start_time, self._trainer_count, self._payload_size, self._share = now, trainer_count, payload_size, 1.0
+    def record_update(self, now: float, trainer_count: int, payload_size: int, upload_seconds: float) -> None:
+        is_late = now > self._start_time + FIRST_SHARE_RANGE[1] * self._get_interval(upload_seconds)
+        self._share = self._first_share if is_late else 1.0
+        self._start_time, self._trainer_count, self._payload_size = now, trainer_count, payload_size
 
     def get_due_time(self, upload_seconds: float) -> float:
-        size_share = REDUCED_SHARE if self._can_reduce(upload_seconds) else 1.0
-        payload_size = min(self._payload_size, size_share * self._full_size)
-        interval = max(self._get_min_interval(), _compute_link_interval(payload_size, size_share * upload_seconds))
-        return self._start_time + self._share * interval
+        return self._start_time + self._share * self._get_interval(upload_seconds)
 
     def is_update_reduced(self, now: float, upload_seconds: float) -> bool:
         """Return whether an update at `now` has REDUCED_DENSITY. After the interval of full updates, none has."""
         is_early = now < self._start_time + _compute_link_interval(self._full_size, upload_seconds)
         return is_early and self._can_reduce(upload_seconds)
+
+    def _get_interval(self, upload_seconds: float) -> float:
+        size_share = REDUCED_SHARE if self._can_reduce(upload_seconds) else 1.0
+        payload_size = min(self._payload_size, size_share * self._full_size)
+        return max(self._get_min_interval(), _compute_link_interval(payload_size, size_share * upload_seconds))
 
     def _get_min_interval(self) -> float:
         return max(self._min_seconds, min(self._trainer_count / UPDATES_PER_SECOND, DESIGN_INTERVAL_SECONDS))

@@ -65,7 +65,7 @@ class Connection:
         entry = BufferEntry(f"{self.trainer_id}-{self.sequence}", self.trainer_id, base_version)
         size_share = REDUCED_SHARE if self.timer.is_update_reduced(self.store.clock.now, self.transfer_seconds) else 1
         self.store.receive_update(BufferedUpdate(entry, payload, rebased_version), size_share * self.transfer_seconds)
-        self.timer.record_update(self.store.clock.now, self.store.trainer_count, len(payload))
+        self.timer.record_update(self.store.clock.now, self.store.trainer_count, len(payload), self.transfer_seconds)
         self.schedule_update()
         return entry.update_id
 
