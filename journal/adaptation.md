@@ -111,8 +111,58 @@ But the head's recall at the largest bank was 25% after one minute and 21% after
 The cause is a column that identifies the bank. Giving another bank's pattern records the `card_product` of a labelling bank raised their recall from 12 to 51%, 13 to 47% and 35 to 87%. No other category changed it by over 2 points.
 Recent records get the identifiers of other records, but of the same bank, and columns with few values are left alone.
 
-On one central model (two seeds), hiding each category of the newest records' copies with probability 1/2 raised the recall at the other banks from 31 to 47% and from 29 to 37%, at the same AUPRC. It is not built:
-the privacy filter recognises those copies by their equal values, so the hiding belongs in the batch sampler, and it has not been tried under the aggregation rule.
+On one central model (two seeds), hiding each category of the newest records' copies with probability 1/2 raised the recall at the other banks from 31 to 47% and from 29 to 37%, at the same AUPRC.
+
+### No change of the training removes the limit
+The benchmark's 12 banks were then simulated under the aggregation rule, with their real files and blocks, 64 steps per update, and the pattern from 200 s. Each cell is seed 9520, then 9706, at 400 s. The recall is the head's, averaged over the
+nine other banks. An *oracle* knows which records have the pattern, so its row is an upper bound for a kind of remedy.
+
+| Training | Recall | AUPRC |
+|---|---|---|
+| Unchanged | 33, 45 | 45.9, 53.9 |
+| Each category of the newest records' copies hidden with probability 1/2 | 36, 39 | 46.4, 53.9 |
+| All of them hidden (at 500 s, where the unchanged run has 36, 46 and 46.6, 54.2) | 32, 47 | 47.6, 53.5 |
+| Each category of every record hidden with probability 1/4 | 36, 42 | 45.6, 54.0 |
+| Columns with few values hidden with probability 1/2 | 34, 51 | 44.5, 53.5 |
+| `card_product` always hidden | 41, 47 | 43.9, 52.8 |
+| A quarter of the copies' values replaced with a legitimate record's | 24, 30 | 45.3, 54.0 |
+| 16 copies instead of 4 (at 500 s) | 46, 51 | 43.6, 51.6 |
+| Both | 53, 44 | 43.6, 52.1 |
+| No weight decay | 31, 41 | 46.2, 53.7 |
+| A fraud margin of 8 | 35, 42 | 44.3, 53.0 |
+| Oracle: the copies get the categories of all banks | 44, 48 | 46.2, 53.6 |
+| Oracle: new values of the own bank in all columns but the pattern's | 45, 51 | 46.0, 53.6 |
+| Oracle: the same, with values of all banks | 59, 53 | 46.3, 53.7 |
+| Oracle: five times the weight | 47, 54 | 45.5, 53.8 |
+| Unchanged, and **scored** with every category hidden | 49, 59 | 38.3, 45.3 |
+
+**Wrong guess:** that the bank's categories were the cause. They are worth 3 to 11 points. The bank's numbers, memorizing 45 records, and the pattern's small weight are worth about as much each, and on seed 9706 the labelling banks themselves reached only 56%.
+The gain of hiding on a central model did not carry over. My explanation, which is not tested: only the other banks train their own categories, and their records never show the pattern. So the training is unchanged.
+
+### Scoring without categories
+The last row needs no training. The adapted model therefore adds the calibrated odds of that variant, H, to those of the shared version, S. The same two heads, adapted at six other banks:
+
+| Shared odds | Recall on the new pattern | Foreign recall on the generator's patterns | AUPRC |
+|---|---|---|---|
+| S (before) | 22, 32 | 53, 57 | 57.0, 57.3 |
+| 2S | 24, 35 | 54, 59 | 56.3, 56.6 |
+| H | 31, 46 | 50, 54 | 56.0, 56.2 |
+| S + H | 32, 46 | 54, 58 | 55.7, 56.0 |
+| **(S + H) / 2** | 29, 42 | 52, 57 | 56.5, 56.9 |
+| The odds of the mean of both scores | 27, 41 | 51, 56 | 56.5, 56.9 |
+| S's score minus 0.3 times the fitted score | 28, 40 | 55, 59 | 55.1, 56.3 |
+
+It costs half a point of AUPRC and 0.05 ms per record, and helps only patterns whose categories are ordinary. The goal is still missed. What stands in the way is in the oracle rows: with the tie to the banks removed entirely, 45 frauds give the head 53 to 59%.
+A remedy must give a new pattern more weight without giving it to the false disputes among the newest frauds, as the 16 copies do.
+
+### Faults found with a bank's own files
+| Fault | Evidence | Remedy |
+|---|---|---|
+| `follow` promoted a model of inverted labels | It beat the deployed model on those labels, 1.00 to 0.98. Misaligned labels give a tie, which a newer version wins | The blend refuses over two thirds of frauds, or a log-likelihood gain within chance |
+| Precision at k was that at 2k | The holdout has half of each day's records | It gets k/2 alerts |
+| `--score-column` was rounded like a feature | Adding 1e9 lowered its AUPRC from 0.14 to 0.01 | The ranks of the raw values |
+| `--training-data` could overlap DATA | The baseline had 0.82 where the shared version had 0.63 | It is refused like an adapted model |
+| Changed weights of the fine-tuned copy were scored | Only the shared version was checked | A checksum |
 
 ## Results with the earlier blend
 100 banks after 900 s, `payments` and `issuers`, seeds 910 and 911, with no attackers, sign flippers and false labels aimed at one bank. Of the banks, 91 to 100% held the floor, and 90 to 100% by records. The ten largest were 4.7 to 8.8 points

@@ -92,6 +92,37 @@ The noise has an autocorrelation of 0.8, and each holdout's deviation is 0.12 / 
 One honest run on real processes (`benchmarks.foreign_pattern --seed 9706 --initial-seconds 300`) had an alarm after 11 minutes, with changes of -1.9, -2.3, -1.7 and -1.7 points. The head had lost 2.1 points on the largest bank's new records, for a cause that was not isolated.
 A missed fall of 3 points deploys nothing, since `follow` takes no version that measures a point below the best, while an alarm stops every promotion. That favours 2 points, but the run was not repeated with it.
 
+## Honest drift
+
+**Was that alarm true?** The same 12 banks were simulated for 1,300 s with the benchmark's files, holdouts and 256 steps per update. Every 15 s, each holdout's AUPRC was recorded beside the same bank's AUPRC on new records.
+Both kinds of alarm occurred.
+
+| Seed, time | `change` | True change, with the same weights | Kind |
+|---|---|---|---|
+| 9520, 135 s | -2.6 at worst | -0.6 to -1.1 | False: the best version was lucky |
+| 9706, 810 s | -1.2 to -1.6 | -0.5 | False: the same |
+| 9520, from 945 s | -0.5 to -1.7 | -1.6, and -2.6 at the end | True: slow overfitting, since the roster declared no record counts |
+
+The real run had lost 2.1 points on new records, so it was of the last kind. Neither kind needs an admin. `follow` skips every version that measures a point below the best, so the alarm protected nothing.
+It only stopped the adaptation of the best version to new records.
+
+**Fix.** The threshold now applies to the fall from a moving average of `change`. That average is at most 1.5 points, is reset by a new best version or a rollback, and is frozen while a regression is suspected, so that no alarm
+ends by becoming normal. The slow fall is the health warning `below_best` instead.
+
+The falls were added to those two recordings at seven times each, on top of their drift. The plateaus are like those above, with half a point of deviation and log-normal fraud counts around 55.
+
+| Rule | Evaluations with an alarm, of 86 and 86 | 3 points at once, of 14 | 3 points over 2 minutes | 5 points over 4 minutes | Plateaus: time under an alarm, 12 and 30 banks |
+|---|---|---|---|---|---|
+| 1.5 points from the best version (before) | 20, 6 | 13 | 13 | 14 | 30%, 20% |
+| 2 points | 8, 0 | 13 | 12 | 14 | 12%, 5% |
+| Moving average at a rate of 1/4 | 5, 0 | 13 | 11 | 13 | 2%, 0% |
+| **1/8** | 5, 0 | 13 | 13 | 14 | 4%, 4% |
+| 1/16 | 5, 0 | 13 | 13 | 14 | 10%, 8% |
+
+The rate was chosen on these figures. The five remaining evaluations are the first row above, whose alarm ended by itself.
+
+**Cost.** An attacker who lowers the AUPRC slowly now reaches 3 measured points before the alarm, and liars who first claim falls can shift the level by what they can move `change`. The best version and the candidates of `follow` still depend only on `change`.
+
 ## Still open
 
 `tests/evaluation/test_open_alarm_faults.py` has a test for each, which is expected to fail.
@@ -100,6 +131,7 @@ The store sees only the reports, and any f of them may be false. Where two situa
 
 | Fault | Why, and further attempts |
 |---|---|
+| Honest noise raises a short alarm | The weights' cap gives holdouts of a few frauds much weight, and a lucky best version has no recent level yet. A faster average misses gradual falls |
 | Liars with plausible holdouts and changes conceal a 3-point fall | In the test's first form, the fall was 3.0 points without the ten liars, and 0.9 without ten other reports. If those ten are the liars, an alarm is false |
 | Liars turn a 1.4-point fall into an alarm | If their reports are true, ten large banks are ruined. Requiring 1.5 points without the f worst reports cut these alarms from 39 to 9 of 40 seeds. But it found 35 instead of 40 honest 3-point falls, and 1 instead of 13 concealed ones, so it was not kept |
 | A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. A check in which the others confirm harm through [a bank's own categories](ruined-version-became-best.md) was undone |

@@ -25,6 +25,18 @@ def test_honest_reports_raise_an_alarm_for_a_fall_of_three_points_that_differs_b
     assert not missed_seeds
 
 
+def test_honest_noise_on_a_plateau_raises_no_alarm():
+    """The noise of 12 holdouts and of the true AUPRC has an autocorrelation of 0.8."""
+    for seed in range(12):
+        combiner, rng = Combiner(1), np.random.default_rng(seed)
+        fraud_counts, noise = np.ceil(rng.lognormal(4, 1.2, 12)), rng.normal(size=13)
+        for version in range(1, 121):
+            auprcs = (0.6 + 0.005 * noise[0] + 0.12 * noise[1:] / np.sqrt(fraud_counts)).tolist()
+            reports = {f"bank{i}/a": EvaluationReport(version, 0, int(fraud_counts[i]), auprcs[i]) for i in range(12)}
+            assert not combiner.apply_reports(reports).alarms
+            noise = 0.8 * noise + 0.6 * rng.normal(size=13)
+
+
 def test_attackers_with_plausible_reports_do_not_conceal_a_fall_of_three_points():
     consortium = Consortium()
     consortium.evaluate_versions(0.6, false_figures=(0.6, 0.0))
