@@ -167,7 +167,7 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Result]]) -> None:
     await asyncio.gather(*task_list, return_exceptions=True)
 
 
-async def run_until_error(*loops: Awaitable[NoReturn]) -> NoReturn:
+async def run_until_error(*loops: Awaitable[None]) -> NoReturn:
     """The first error cancels the other loops, and is raised."""
     tasks = [asyncio.ensure_future(loop) for loop in loops]
     try:

@@ -11,7 +11,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from volary.concurrency import RETRYABLE_ERRORS, Notifier, cancel_tasks, run_periodically
+from volary.concurrency import RETRYABLE_ERRORS, Notifier, run_periodically, run_until_error
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.protocol.blobs import BlobKind
@@ -98,12 +98,7 @@ class ReplicaTasks:
                 run_periodically(placement.resign_if_slow, POLL_INTERVAL),
                 run_periodically(self._when_ready(replica.ledger.follow_step), STEP_POLL_INTERVAL),
             ]
-        tasks = list(map(asyncio.ensure_future, loops))
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            await cancel_tasks(tasks)
-        raise AssertionError("a background task returned")
+        await run_until_error(*loops)
 
     def _when_ready(self, action: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
         @functools.wraps(action)
