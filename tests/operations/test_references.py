@@ -12,6 +12,9 @@ from volary.cli.main import create_app
 from volary.configuration import ClientConfig, Section, load_config
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.node import TrainConfig
+from volary.operations.chain_checker import FindingCode
+from volary.protocol.errors import Reason
+from volary.protocol.monitoring import ProblemCode, TrainerState
 from volary.protocol.roster import Parameters
 from volary.storage.config import StorageConfig
 from volary.store.config import StoreConfig
@@ -44,6 +47,15 @@ def test_configuration_page_names_every_key():
     keys = [key for config_type in [*CONFIG_TYPES, Parameters] for key in list_keys(config_type)]
     assert "snapshot_interval" in keys
     assert [key for key in keys if not re.search(f"[`.]{key}`", page)] == []
+
+
+@pytest.mark.parametrize(
+    ("page_name", "code_type"),
+    [("deployment", ProblemCode), ("deployment", TrainerState), ("security", FindingCode), ("http-api", Reason)],
+)
+def test_page_names_every_code(page_name, code_type):
+    page = (ROOT / f"docs/{page_name}.md").read_text()
+    assert [code for code in code_type if f"`{code}`" not in page] == []
 
 
 @pytest.mark.parametrize(("index", "config_type"), list(enumerate(CONFIG_TYPES)))
