@@ -190,10 +190,15 @@ def test_negligible_updates_do_not_erase_the_evidence():
     consortium = Consortium(curvature=0.02)
     consortium.run_versions(2, flip_sign)
     attackers = [consortium.chain.trainers[index] for index in ATTACKERS]
-    before = read_histories(consortium.chain.get_state(), attackers)["direction_penalty"]
+
+    def get_penalties():
+        histories = read_histories(consortium.chain.get_state(), attackers)
+        return np.maximum(histories["direction_penalty"], histories["response_penalty"])
+
+    before = get_penalties()
     consortium.run_versions(3, lambda update, updates: 1e-4 * consortium.draw_vector())
     assert before.min() > 1
-    assert (read_histories(consortium.chain.get_state(), attackers)["direction_penalty"] > 0.9 * before).all()
+    assert (get_penalties() > 0.9 * before).all()
 
 
 def test_negligible_values_do_not_dilute_a_coordinate():

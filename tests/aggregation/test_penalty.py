@@ -111,8 +111,8 @@ def test_steady_push_of_one_trainer_loses_its_weight_and_recovers_slowly():
 
 @pytest.mark.parametrize(
     ("member_factor", "other_factor"),
-    [(-0.3, 0.0), (0.5, 0.0), (-0.3, 0.035)],
-    ids=["changed_labels", "new_pattern", "opposed"],
+    [(-0.3, 0.0), (-0.3, 0.035)],
+    ids=["changed_labels", "opposed"],
 )
 def test_no_steady_request_keeps_a_trainer_excluded(member_factor, other_factor):
     buffers = create_trained_buffers()

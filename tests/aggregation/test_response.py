@@ -66,6 +66,18 @@ def test_late_sign_flippers_lose_their_trust_until_they_respond_honestly(attacke
     assert consortium.run_rounds(100)[-1].min() == 1
 
 
+@pytest.mark.parametrize(("curvature_factor", "min_trust", "max_trust"), [(1, 0.9, 1.0), (0, 0.0, 0.3)])
+def test_only_responses_repay_a_penalty(curvature_factor, min_trust, max_trust):
+    """After its sign flips, trainer 0 descends its loss again, or repeats a push that ignores the model."""
+    consortium = SmallConsortium()
+    consortium.run_rounds(20)
+    assert consortium.run_rounds(10, {0: -1})[-1, 0] < 0.05
+    consortium.curvatures = np.tile(consortium.curvatures, (TRAINER_COUNT, 1))
+    consortium.curvatures[0] *= curvature_factor
+    trusts = consortium.run_rounds(100)[:, 0]
+    assert min_trust <= trusts[-20:].mean() <= max_trust
+
+
 def test_one_buffer_cannot_lower_the_trust_of_a_trainer():
     consortium = SmallConsortium()
     consortium.run_rounds(10)

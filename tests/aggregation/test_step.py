@@ -35,8 +35,8 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "0ba2e2d03e61fe2c",
-        "unfiltered": "8863fb81b1322c24",
+        "default": "e3d74aed81026939",
+        "unfiltered": "4a4489d837604bcb",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",
         "trimmed_mean": "7815f76e8d3548ea",

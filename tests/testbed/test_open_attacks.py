@@ -83,7 +83,6 @@ def test_attack_costs_at_most_two_points(settings, attack, attack_start):
     assert measure_loss(settings, attack, attack_start) < MAX_LOSS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
 def test_late_sign_flipper_of_a_small_consortium_loses_weight():
     settings = replace(ADAMW, bank_count=8, trainers_per_bank=1, placement=Placement.FASTEST, duration_seconds=700.0)
     result = run_simulation(replace(settings, attack="sign_flip", attack_start=0.2))
@@ -116,6 +115,5 @@ def test_false_positives_of_the_largest_bank_cost_at_most_two_points():
 
 
 @pytest.mark.xdist_group("largest_bank")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/independent-search-reversal.md")
 def test_orthogonal_flip_of_the_largest_bank_costs_at_most_two_points():
     assert measure_loss(LARGEST_BANK, "orthogonal_flip", 0.1) < MAX_LOSS

@@ -68,6 +68,17 @@ def score_alignment(
     return (divide_or_zero(excesses, tolerances) - 1) / 2, mean_spread
 
 
+def compute_relative_responses(responses: Table, stale_shares: Table, votes: Table) -> Table:
+    """Return `responses` in typical magnitudes. An update without a known response must have no vote.
+
+    `stale_shares` are the updates' ages over their trainers' intervals. A trainer states its own age, so an old update
+    is allowed a lower response but is not exempt.
+    """
+    magnitude = compute_trimmed_mean(np.abs(responses), votes, TRIMMED_SHARE)
+    relative = np.clip(divide_or_zero(responses, magnitude), -MAX_RESPONSE, MAX_RESPONSE)
+    return np.asarray(relative + STALE_RESPONSE_ALLOWANCE * (stale_shares > MAX_STALE_SHARE))
+
+
 def score_responses(
     responses: Table, is_known: NDArray[np.bool_], stale_shares: Table, votes: Table, alignment_scores: Table
 ) -> Table:
@@ -75,16 +86,11 @@ def score_responses(
 
     An honest response may be 0, if the movement did not concern the trainer's records, so that lowers the penalty.
 
-    `stale_shares` are the updates' ages over their trainers' intervals. A trainer states its own age, so an old update
-    is allowed a lower response but is not exempt.
-
     Large sign flippers soon drive the model to where their response is 0. So a positive score gains the update's
     positive alignment score, in proportion to the typical response.
     """
     votes = votes * is_known
-    magnitude = compute_trimmed_mean(np.abs(responses), votes, TRIMMED_SHARE)
-    relative = np.clip(divide_or_zero(responses, magnitude), -MAX_RESPONSE, MAX_RESPONSE)
-    relative += STALE_RESPONSE_ALLOWANCE * (stale_shares > MAX_STALE_SHARE)
+    relative = compute_relative_responses(responses, stale_shares, votes)
     typical = float(compute_trimmed_mean(relative, votes, TRIMMED_SHARE))
     score_at_zero = min((EXPECTED_RESPONSE_SHARE * typical - TOLERATED_RESPONSE) / (2 * MAX_RESPONSE), UNMEASURED_SCORE)
     scores = score_at_zero - relative / (2 * MAX_RESPONSE)

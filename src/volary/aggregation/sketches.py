@@ -83,6 +83,16 @@ class SlicedSketches:
         return lambda: np.asarray(get_result()[0], np.float64)
 
 
+def submit_slice_sum(shard: Shard, partials: Sequence[Arrays]) -> Callable[[], Table]:
+    """Return a function that returns the sum of all slices' sketches. Each of `partials` has rows and their units."""
+
+    def add_slices(partials: Sequence[Arrays]) -> Arrays:
+        return [sum_in_order(np.array([rows * units[:, None] for rows, units in partials]), axis=0)]
+
+    get_result = shard.collective.submit_reduction(Reduction(partials, add_slices))
+    return lambda: get_result()[0]
+
+
 def _combine_norms(squared_norms: Sequence[Table]) -> Table:
     return np.sqrt(sum_in_order(np.array(squared_norms), axis=0))
 

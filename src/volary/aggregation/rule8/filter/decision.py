@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from volary.aggregation.arrivals import Arrivals, measure_arrivals
 from volary.aggregation.bounds import Bounds, compute_boosts, compute_bounds, skip_bounds
-from volary.aggregation.evidence import score_alignment, score_responses
+from volary.aggregation.evidence import compute_relative_responses, score_alignment, score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
@@ -20,12 +20,14 @@ from volary.aggregation.rule8.filter.penalty import (
     compute_group_factors,
     compute_limits,
     limit_excess,
+    record_responses,
     record_scores,
 )
 from volary.aggregation.rule8.filter.reversal import (
     PROGRESS_SEED,
     PROGRESS_WIDTH,
     REVERSAL_PER_OPPOSITION,
+    TOLERATED_INITIAL_REVERSAL,
     measure_reversals,
     record_reversals,
     submit_progress_cosines,
@@ -34,15 +36,24 @@ from volary.aggregation.rule8.filter.reversal import (
 )
 from volary.aggregation.rule8.filter.similarity import compute_statistics, compute_tensor_factors, count_copies
 from volary.aggregation.rule8.filter.state import (
+    ROW_TYPE,
     FilterState,
     decode_filter_state,
-    encode_evidence,
-    read_evidence,
+    encode_rows,
     read_peer_evidence,
+    read_rows,
+)
+from volary.aggregation.rule8.filter.turn import (
+    DIRECTION_TYPE,
+    compute_turn_ratios,
+    has_directions,
+    record_directions,
+    submit_directions,
 )
 from volary.aggregation.similarity import compare_updates, sketch_updates
 from volary.aggregation.state import encode_histories, read_histories
 from volary.aggregation.trust import (
+    INITIAL_DESCENT_ROUNDS,
     MAX_PENALTY,
     REJECTED_PENALTY,
     Weighting,
@@ -76,12 +87,16 @@ def filter_updates(
     batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
     state = decode_filter_state(encoded_state, len(inputs.roster_trainers), byzantine_count)
     histories = read_histories(state, inputs.trainers)
-    evidence = read_evidence(state, histories["key"])
+    keys = histories["key"]
+    evidence = read_rows(state, state.evidence_rows, ROW_TYPE, keys)
+    directions = read_rows(state, state.direction_rows, DIRECTION_TYPE, keys)
     arrivals = measure_arrivals(state, histories["clock"], inputs.byzantine_count)
     boosts = compute_boosts(arrivals, record_weights)
     if is_filtering:
         bounds = compute_bounds(batch, arrivals.masses, boosts, byzantine_count, state.typical_values)
-        weighting, state = _weight_updates(inputs, state, histories, evidence, arrivals, bounds, boosts, record_weights)
+        weighting, state = _weight_updates(
+            inputs, state, histories, evidence, directions, arrivals, bounds, boosts, record_weights
+        )
     else:
         bounds, weighting = skip_bounds(batch, boosts), Weighting(np.ones(batch.update_count), {})
     histories["clock"] = arrivals.clock
@@ -92,7 +107,10 @@ def filter_updates(
         round_length=arrivals.round_length,
         elapsed_rounds=state.elapsed_rounds + arrivals.round_share,
         trainer_rows=trainer_rows,
-        evidence_rows=encode_evidence(state, histories["key"], evidence, trainer_rows),
+        evidence_rows=encode_rows(state, state.evidence_rows, keys, evidence, trainer_rows),
+        direction_rows=encode_rows(state, state.direction_rows, keys, directions, trainer_rows)
+        if has_directions(inputs)
+        else b"",
         typical_values=bounds.typical_values or state.typical_values,
     )
     return FilterResult(arrivals, bounds, *weighting, state.elapsed_rounds, encode_object(state))
@@ -103,18 +121,20 @@ def _weight_updates(
     state: FilterState,
     histories: NDArray[np.void],
     evidence: NDArray[np.void],
+    directions: NDArray[np.void],
     arrivals: Arrivals,
     bounds: Bounds,
     boosts: Table,
     record_weights: Table,
 ) -> tuple[Weighting, FilterState]:
-    """Add this buffer's evidence to `histories` and `evidence` in place, and to the returned state."""
+    """Add this buffer's evidence to `histories`, `evidence` and `directions` in place, and to the returned state."""
     byzantine_count = inputs.seal.max_byzantine_count
     tensor_factors, budget_norm = compute_tensor_factors(inputs.batch, bounds, boosts * arrivals.masses)
     *compared_sketches, sketches = sketch_updates(inputs, bounds, tensor_factors, {PROGRESS_SEED: PROGRESS_WIDTH})
     get_progress_cosines = submit_progress_cosines(sketches, state.progress)
     max_norm = MAX_DELTA_BUDGETS * budget_norm
     get_progress = submit_progress_update(sketches, state.progress, inputs.parent_delta, tensor_factors, max_norm)
+    get_directions = submit_directions(inputs, sketches)
     comparison = compare_updates(inputs, compared_sketches, state.references, tensor_factors)
     norms = bounds.relative_norms / boosts
     spent_shares, trusts = norms / arrivals.masses, compute_trusts(histories, state.elapsed_rounds)
@@ -124,29 +144,40 @@ def _weight_updates(
 
     votes, round_share = compute_votes(trusts, norms, byzantine_count), arrivals.round_share
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
+
+    responses, has_response = measure_responses(comparison, histories, arrivals)
+    stale_shares = inputs.staleness * round_share / arrivals.intervals
+    scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
+    histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)
+    relative_responses = compute_relative_responses(responses, stale_shares, votes * has_response)
+    responsiveness = record_responses(evidence, relative_responses, has_response, norms, votes)
+
     own_trusts = np.clip(REJECTED_PENALTY - histories["direction_penalty"].astype(np.float64), 0.0, 1.0)
     statistics = statistics._replace(oppositions=statistics.oppositions * own_trusts)
     alignments, alignment_spread = score_alignment(
         comparison, votes, np.ones_like(votes), state.alignment_spread, round_share
     )
     dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, boosts)
-    dominance_ratios *= np.sqrt(own_trusts)
+    dominance_ratios *= 1 - np.clip(responsiveness, 0.0, 1.0) * (1 - np.sqrt(own_trusts))
     reversals, spread = measure_reversals(get_progress_cosines(), votes, state.progress.spread, round_share)
     reversals += REVERSAL_PER_OPPOSITION * statistics.oppositions / (boosts * boosts)
     reversals *= np.sqrt(record_weights / boosts)
     reversal_ratios = record_reversals(evidence, reversals, record_weights, *read_peer_evidence(state, inputs))
     reversal_ratios *= compute_group_factors(statistics)
+    turn_ratios = compute_turn_ratios(directions, get_directions(), votes, boosts, statistics.spread)
+    reversal_ratios = np.maximum(reversal_ratios, turn_ratios)
+    is_first_descent = state.elapsed_rounds < INITIAL_DESCENT_ROUNDS and statistics.is_agreeing
+    if is_first_descent:
+        reversal_ratios = np.maximum(reversal_ratios, reversals / TOLERATED_INITIAL_REVERSAL)
     precision = min(inputs.seal.buffer_size / FULL_EVIDENCE_BUFFER_SIZE, 1.0)
     score_weights = norms * precision * precision
+    repaid_rounds = np.maximum(responsiveness * arrivals.intervals, -arrivals.masses)
     trusted_shares = record_scores(
-        histories, evidence, reversal_ratios, dominance_ratios, score_weights, arrivals.intervals
+        histories, evidence, reversal_ratios, dominance_ratios, score_weights, repaid_rounds, is_first_descent
     )
     evidence["baseline"] = update_baselines(evidence["baseline"], reversals, norms, trusted_shares)
-
-    responses, has_response = measure_responses(comparison, histories, arrivals)
-    stale_shares = inputs.staleness * round_share / arrivals.intervals
-    scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
-    histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)
+    is_held = (trusted_shares < 1) & (turn_ratios > 0)
+    record_directions(directions, get_directions(), is_held, evidence["response_deficit"], norms)
 
     trusts = np.minimum(
         compute_trusts(histories, state.elapsed_rounds), compute_limits(reversal_ratios, dominance_ratios)

@@ -6,7 +6,7 @@ the model moves. Each trainer is therefore compared with a baseline that follows
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -14,14 +14,15 @@ from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import Table, compute_trimmed_mean, divide_or_zero, sum_in_order
 from volary.aggregation.evidence import TRIMMED_SHARE, update_average
-from volary.aggregation.exchange import Arrays, Reduction
 from volary.aggregation.kernels import sketch_delta
-from volary.aggregation.sketches import Sketches, SlicedSketches
+from volary.aggregation.sketches import Sketches, SlicedSketches, submit_slice_sum
 
 PROGRESS_SEED, PROGRESS_WIDTH = b"progress", 4096
 """Every slice has the whole width, since one slice may hold most of a cosine."""
 TOLERATED_REVERSAL = 5.0
 """Above the baseline. Reversals and baselines are in spreads."""
+TOLERATED_INITIAL_REVERSAL = 2.5
+"""While the first descent lasts. No honest trainer has been harmed yet, so neither a baseline nor its bank counts."""
 MIN_BASELINE = -2.0
 """A trainer is not punished for having led the first descent."""
 BASELINE_ROUNDS = 10.0
@@ -65,11 +66,7 @@ def submit_progress_update(
 ) -> Callable[[], Progress]:
     """Return a function that returns `progress` plus `delta`, whose sketch is clipped to `max_norm`."""
     parts = sketch_delta(sketches.shard, delta, PROGRESS_SEED, tensor_factors, sketches.width).parts
-
-    def add_slices(partials: Sequence[Arrays]) -> Arrays:
-        return [sum_in_order(np.array([rows[0] * units[0] for rows, units in partials]), axis=0)]
-
-    get_change = sketches.shard.collective.submit_reduction(Reduction(parts, add_slices))
+    get_change = submit_slice_sum(sketches.shard, parts)
 
     def get_progress() -> Progress:
         (change,) = get_change()

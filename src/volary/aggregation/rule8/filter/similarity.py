@@ -30,6 +30,10 @@ class Statistics(NamedTuple):
     """How far each update's agreement with other banks is below the typical one, in typical magnitudes of a cosine."""
     cohesions: Table
     """How much more than is tolerated each update resembles a group of at most f updates of other banks."""
+    is_agreeing: bool
+    """Whether the typical update shares a direction with those of other banks."""
+    spread: float
+    """The typical magnitude of a cosine between two banks' updates."""
 
 
 def compute_tensor_factors(batch: UpdateBatch, bounds: Bounds, budgets: Table) -> tuple[Table, float]:
@@ -53,13 +57,15 @@ def compute_statistics(
     cosines, pair_votes = comparison.cosines, comparison.is_other_bank * votes[comparison.voters]
     agreements = compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE)
     spread = _find_scale(compute_trimmed_mean(np.abs(cosines), pair_votes, TRIMMED_SHARE), votes)
-    expected = min(compute_weighted_quantile(agreements, votes, 0.5), MAX_EXPECTED_AGREEMENT * spread)
+    typical = compute_weighted_quantile(agreements, votes, 0.5)
+    expected = min(typical, MAX_EXPECTED_AGREEMENT * spread)
 
     is_peer = comparison.is_other_bank & (is_trusted[comparison.voters] | ~is_trusted[:, None])
     peer_shares = np.where(is_peer, np.minimum(spent_shares[comparison.voters], 1.0), 0.0)
     gaps = _compute_gaps(comparison, agreements, peer_shares, byzantine_count)
     tolerated_ratio = TOLERATED_GAP_RATIO + GAP_RATIO_NOISE / max(byzantine_count, 1)
-    return Statistics((expected - agreements) / spread, gaps / (tolerated_ratio * _find_scale(gaps, votes)))
+    cohesions = gaps / (tolerated_ratio * _find_scale(gaps, votes))
+    return Statistics((expected - agreements) / spread, cohesions, typical > expected, spread)
 
 
 def _find_scale(values: Table, votes: Table) -> float:

@@ -10,36 +10,43 @@ from volary.aggregation.state import HISTORY_TYPE, RuleState, decode_state, read
 from volary.protocol.encoding import decode_object
 from volary.protocol.roster import get_bank
 
-ROW_TYPE = np.dtype([(name, "<f2") for name in ("evidence", "baseline", "reversal_ratio", "record_weight")])
+ROW_TYPE = np.dtype(
+    [(name, "<f2") for name in ("evidence", "baseline", "response_deficit", "reversal_ratio", "record_weight")]
+)
 """The last two are those of the trainer's last update."""
 MAX_IDLE_ROUNDS = 4.0
 
 
 class _Extension(msgspec.Struct, frozen=True):
     evidence_rows: bytes = b""
+    direction_rows: bytes = b""
     progress: Progress = Progress()
 
 
 class FilterState(RuleState, frozen=True):
-    """`direction_penalty` of `trainer_rows` holds the penalty for reversal and dominance."""
+    """`direction_penalty` of `trainer_rows` holds the penalty for reversal, turn and dominance."""
 
     evidence_rows: bytes = b""
-    """Of ROW_TYPE, in the order of `trainer_rows`."""
+    """Of ROW_TYPE, in the order of `trainer_rows`, or empty for zeros."""
+    direction_rows: bytes = b""
+    """Likewise, of DIRECTION_TYPE."""
     progress: Progress = Progress()
 
 
 def decode_filter_state(data: bytes, trainer_count: int, byzantine_count: int) -> FilterState:
     state = decode_state(data, trainer_count, byzantine_count)
     extension = decode_object(data, _Extension) if data else _Extension()
-    rows = extension.evidence_rows or bytes(len(state.trainer_rows) // HISTORY_TYPE.itemsize * ROW_TYPE.itemsize)
-    return FilterState(**msgspec.structs.asdict(state), evidence_rows=rows, progress=extension.progress)
+    return FilterState(**msgspec.structs.asdict(state), **msgspec.structs.asdict(extension))
 
 
-def read_evidence(state: FilterState, keys: NDArray[np.uint64]) -> NDArray[np.void]:
-    """Return a writable row for each of `keys`. A trainer without a history has zeros."""
-    stored_keys, rows = np.frombuffer(state.trainer_rows, HISTORY_TYPE)["key"], np.zeros(len(keys), ROW_TYPE)
+def read_rows(
+    state: FilterState, data: bytes, row_type: np.dtype[np.void], keys: NDArray[np.uint64]
+) -> NDArray[np.void]:
+    """Return a writable row of `data`, a field of `state`, for each of `keys`. A trainer without one has zeros."""
+    stored, rows = np.frombuffer(data, row_type), np.zeros(len(keys), row_type)
+    stored_keys = np.frombuffer(state.trainer_rows, HISTORY_TYPE)["key"][: len(stored)]
     is_known = np.isin(keys, stored_keys)
-    rows[is_known] = np.frombuffer(state.evidence_rows, ROW_TYPE)[np.searchsorted(stored_keys, keys[is_known])]
+    rows[is_known] = stored[np.searchsorted(stored_keys, keys[is_known])]
     return rows
 
 
@@ -49,12 +56,15 @@ def read_peer_evidence(state: FilterState, inputs: RuleInput) -> tuple[NDArray[n
     histories = read_histories(state, others)
     (active,) = np.nonzero(histories["clock"] > max(state.clock - MAX_IDLE_ROUNDS * state.round_length, 0))
     banks = [get_bank(trainer) for trainer in (*inputs.trainers, *(others[index] for index in active))]
-    return read_evidence(state, histories["key"][active]), np.unique(banks, return_inverse=True)[1]
+    rows = read_rows(state, state.evidence_rows, ROW_TYPE, histories["key"][active])
+    return rows, np.unique(banks, return_inverse=True)[1]
 
 
-def encode_evidence(state: FilterState, keys: NDArray[np.uint64], rows: NDArray[np.void], trainer_rows: bytes) -> bytes:
-    """Return the rows of `state` in the order of the new `trainer_rows`, with `rows` in place of those of `keys`."""
+def encode_rows(
+    state: FilterState, data: bytes, keys: NDArray[np.uint64], rows: NDArray[np.void], trainer_rows: bytes
+) -> bytes:
+    """Return the rows of `data` in the order of the new `trainer_rows`, with `rows` in place of those of `keys`."""
     new_keys = np.frombuffer(trainer_rows, HISTORY_TYPE)["key"]
-    new_rows, is_retained = read_evidence(state, new_keys), np.isin(keys, new_keys)
+    new_rows, is_retained = read_rows(state, data, rows.dtype, new_keys), np.isin(keys, new_keys)
     new_rows[np.searchsorted(new_keys, keys[is_retained])] = rows[is_retained]
     return np.asarray(new_rows.view("<f2") + np.float16(0), "<f2").tobytes()  # Replaces -0.0, like `encode_histories`.
