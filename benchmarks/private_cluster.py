@@ -14,12 +14,10 @@ import numpy as np
 from volary.fraud.training.private import gradient
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.privacy.noise import add_gaussian_noise
-from volary.protocol.privacy import SECONDS_PER_HOUR, PrivacyPolicy
+from volary.protocol.privacy import PrivacyPolicy
 from volary.testbed.models.reference import ReferenceModel
 
 FRAUD_COUNT = 20_000
-LIFETIME_SECONDS = 240
-"""At least the scenario's duration."""
 
 
 class PrivateModel(ReferenceModel):
@@ -32,8 +30,7 @@ class PrivateModel(ReferenceModel):
     def run_loop(self, trainer, optimizer, pace):
         labels, rng = self._dataset.labels, np.random.default_rng(0)
         rate = min(1, 3 * labels.sum() / (~labels).sum())
-        start_time = datetime.datetime.fromtimestamp(0, datetime.UTC)
-        policy = PrivacyPolicy(start_time=start_time, lifetime_hours=LIFETIME_SECONDS / SECONDS_PER_HOUR)
+        policy = PrivacyPolicy(start_time=datetime.datetime.now(datetime.UTC))
         trainer._budget._configured_policy = policy  # The test bed writes no `privacy` section.
         while True:
             trainer.synchronize()
@@ -43,5 +40,5 @@ class PrivateModel(ReferenceModel):
             records = self._dataset.select_rows(labels | (rng.random(len(labels)) < rate))
             total = gradient.sum_clipped_gradients(self.network, records, rate) * np.float32(FRAUD_COUNT / labels.sum())
             add_gaussian_noise(total, compute_noise_multiplier(policy, claim.share))
-            gradient.apply_noisy_sum(self.network, total)
+            gradient.apply_noisy_sum(self.network, total, claim.step_factor)
             trainer.submit()

@@ -10,6 +10,7 @@ size. With fewer trainers than `represented_trainer_count`, each has the noise o
 """
 
 import dataclasses
+import datetime
 import json
 import math
 import sys
@@ -20,6 +21,7 @@ import numpy as np
 from volary.aggregation.step import run_step
 from volary.fraud.training.private import gradient
 from volary.privacy.accounting import compute_noise_multiplier
+from volary.privacy.budget import Claim
 from volary.protocol.privacy import DEFAULT_LIFETIME_HOURS, SECONDS_PER_HOUR, PrivacyPolicy
 from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.simulator import SimulationSettings, run_simulation
@@ -73,15 +75,15 @@ class PrivateModel(ReferenceModel):
             if trainer.has_pending_update:
                 continue
             trainer.synchronize()
-            share, spent_time = (pace.get_time() - spent_time) / self.policy.lifetime_seconds, pace.get_time()
+            claim, spent_time = Claim(self.policy, spent_time, pace.get_time() - spent_time), pace.get_time()
             total = self._rng.standard_normal(self.network.flat.size, np.float32)
-            record_share = self.later_record_share if spent_time > self.policy.lifetime_seconds else 1
-            total *= self.noise_factor / record_share * compute_noise_multiplier(self.policy, share)
+            record_share = 1 if claim.start_time < self.policy.lifetime_seconds else self.later_record_share
+            total *= self.noise_factor / record_share * compute_noise_multiplier(self.policy, claim.share)
             for rows, record_count, row_count in zip(class_rows, record_counts, SAMPLE_ROW_COUNTS, strict=True):
                 sample = self._dataset.select_rows(self._rng.choice(rows, min(row_count, len(rows)), replace=False))
                 sample_sum = gradient.sum_clipped_gradients(self.network, sample, gradient.DEFAULT_LEGITIMATE_RATE)
                 total += np.float32(record_count / len(sample)) * sample_sum
-            gradient.apply_noisy_sum(self.network, total)
+            gradient.apply_noisy_sum(self.network, total, claim.step_factor)
             trainer.submit()
 
 
@@ -104,7 +106,8 @@ def measure_run(fields):
     PrivateModel.class_counts = dict(zip(map(id, workload.trainer_datasets), class_counts, strict=True))
     PrivateModel.noise_factor = math.sqrt(len(class_counts) / privacy.represented_trainer_count)
     hours = settings.duration_seconds / SECONDS_PER_HOUR / (2 if privacy.later_record_share else 1)
-    PrivateModel.policy = PrivacyPolicy(start_time=None, epsilon=privacy.epsilon, lifetime_hours=hours)
+    start_time = datetime.datetime.fromtimestamp(0, datetime.UTC)
+    PrivateModel.policy = PrivacyPolicy(start_time=start_time, epsilon=privacy.epsilon, lifetime_hours=hours)
     PrivateModel.later_record_share = privacy.later_record_share or 1
     result = run_simulation(settings, run_private_step if privacy.epsilon else run_step, workload)
     last, times = result.curve[-1], [point.time for point in result.curve]

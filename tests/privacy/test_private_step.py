@@ -12,6 +12,7 @@ from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.private import gradient, training
 from volary.fraud.training.private.gradient import sum_clipped_gradients
 from volary.privacy.budget import Claim, Ledger
+from volary.protocol.privacy import SECONDS_PER_DAY
 
 SCHEMA = FeatureSchema(numeric_columns=("amount", "age"), categorical_columns=("merchant", "country", "device"))
 SPECIFICATION = design_model(SCHEMA, 9000)
@@ -105,6 +106,14 @@ def test_sampled_step_reads_its_share_of_the_records(seeded_noise):
         training.compute_noisy_sum(model, records, sampling, claim),
     )
     assert total @ expected / (expected @ expected) == pytest.approx(0.25, rel=0.05)
+
+
+@pytest.mark.parametrize(("start_time", "expected_factor"), [(0, 1), (99, 1), (90 * SECONDS_PER_DAY, 0.1)])
+def test_step_on_a_later_partition_is_shorter(start_time, expected_factor):
+    model, claim = FraudModel(SPECIFICATION), Claim(create_policy(0, 100), start_time, 1)
+    base = model.embedding.copy()
+    gradient.apply_noisy_sum(model, np.ones_like(model.flat), claim.step_factor)
+    assert np.linalg.norm(model.embedding - base) == pytest.approx(expected_factor * gradient.EMBEDDING_NORM, rel=1e-3)
 
 
 def test_canary_audit_detects_half_of_the_noise(seeded_noise, monkeypatch):

@@ -295,6 +295,21 @@ def test_opacus_clips_a_canary_and_adds_the_noise_of_its_share(linear_cluster, s
     assert np.mean(row_counts[:50], axis=0) == pytest.approx([80, 100], rel=0.1)
 
 
+@pytest.mark.filterwarnings("ignore:Full backward hook")
+@pytest.mark.parametrize(("age_days", "expected_step"), [(0, 0.01), (90, 0.001)])
+def test_opacus_takes_shorter_steps_on_a_later_partition(linear_cluster, age_days, expected_step):
+    policy = create_policy(time.time() - age_days * SECONDS_PER_DAY - 1, label_delay_days=0)
+    model, times = torch.nn.Linear(2000, 1, bias=False), [time.time() - 2 * SECONDS_PER_DAY]
+    with TorchTrainer(create_trainer_config(linear_cluster, privacy=policy), model) as trainer:
+        adam = torch.optim.Adam(model.parameters(), 0.01)
+        optimizer = PrivateOptimizer(trainer, model, adam, max_grad_norm=1, step_seconds=0.01)
+        rows = next(optimizer.iterate_batches([1], fraud_rate=1, legitimate_rate=1, times=times))
+        opacus.GradSampleModule(model, loss_reduction="sum")(torch.ones(1, 2000)[rows]).sum().backward()
+        optimizer.step()
+        assert model.weight.abs().median().item() == pytest.approx(expected_step, rel=1e-3)
+    assert adam.param_groups[0]["lr"] == 0.01
+
+
 def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluster):
     model = torch.nn.Linear(2000, 1, bias=False)
     policy = create_policy(time.time() - 90 * SECONDS_PER_DAY, label_delay_days=0, partition_days=90)

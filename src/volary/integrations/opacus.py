@@ -1,7 +1,8 @@
 """DP-SGD with Opacus, within the trainer's privacy budget (`volary[opacus]`, docs/privacy.md)."""
 
+import contextlib
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -54,7 +55,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
         )
         self._trainer, self._step_seconds = trainer, step_seconds
         self._has_claim = self._has_unsent_step = False
-        self._row_count = 0
+        self._row_count, self._step_factor = 0, 1.0
 
     def iterate_batches(
         self, labels: ArrayLike, *, fraud_rate: float, legitimate_rate: float, times: ArrayLike | None = None
@@ -85,12 +86,20 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
                 claim.policy, claim.share, max(fraud_rate, legitimate_rate)
             )
             rows = np.flatnonzero(is_usable & (draw_uniform(len(rates)) <= rates))
-            self._has_claim, self._row_count = True, len(rows)
+            self._has_claim, self._row_count, self._step_factor = True, len(rows), claim.step_factor
             yield torch.from_numpy(rows)
             if self._has_claim:
                 raise InputError(
                     "optimizer.step() was not called: a skipped batch, even an empty one, reveals its size"
                 )
+
+    def step(self, closure: Callable[[], float] | None = None) -> Any:
+        """Adam would undo a factor on the gradient, so the claim's factor applies to the learning rates."""
+        with contextlib.ExitStack() as stack:
+            for group in self.param_groups:
+                stack.callback(group.update, lr=group["lr"])
+                group["lr"] = group["lr"] * self._step_factor
+            return super().step(closure)
 
     def clip_and_accumulate(self) -> None:
         """Opacus clips each row of a layer's input, so a record with several rows would exceed `max_grad_norm`."""

@@ -17,6 +17,9 @@ from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
 
 MAX_CLAIM_SECONDS = 900.0
 """The longest work period. Older unclaimed time is lost, which also limits what a resumed snapshot can claim."""
+LATER_STEP_FACTOR = 0.1
+"""A later partition has a fraction of the first one's records, under the same noise. Steps of full length would replace
+the model with that noise, and the rule would grant attackers the same length."""
 
 
 def compute_start_times(policy: PrivacyPolicy, record_times: ArrayLike) -> NDArray[np.float64]:
@@ -39,6 +42,12 @@ class Claim:
     def share(self) -> float:
         """Of the budget of each partition that the step may read."""
         return self.seconds / self.policy.lifetime_seconds
+
+    @property
+    def step_factor(self) -> float:
+        """Multiply the step by this, after the noise."""
+        is_first = self.start_time < self.policy.start_time.timestamp() + self.policy.lifetime_seconds
+        return 1.0 if is_first else LATER_STEP_FACTOR
 
     def select_records(self, start_times: NDArray[np.float64]) -> NDArray[np.bool_]:
         """Return which records the step may read, given their `compute_start_times`."""

@@ -82,7 +82,7 @@ def _add_gradients(total: FraudModel, model: FraudModel, records: Dataset, logit
     np.add.at(total.flat, indices.ravel(), (row_derivatives * factors[:, None, None]).ravel())
 
 
-def apply_noisy_sum(model: FraudModel, noisy_sum: Floats) -> None:
+def apply_noisy_sum(model: FraudModel, noisy_sum: Floats, step_factor: float) -> None:
     """Move `model` against `noisy_sum`, which is overwritten."""
     step = FraudModel(model.specification, noisy_sum)
     norms = [(step.embedding, EMBEDDING_NORM)]
@@ -91,5 +91,5 @@ def apply_noisy_sum(model: FraudModel, noisy_sum: Floats) -> None:
         norm = RELATIVE_NORM * (math.sqrt(2 * width) if width > 1 else INITIAL_OUTPUT_NORM)
         norms += [(weight, norm), (bias, norm / math.sqrt(input_width))]
     for tensor, norm in norms:
-        tensor *= np.float32(norm / (float(np.linalg.norm(tensor)) or 1))
+        tensor *= np.float32(step_factor * norm / (float(np.linalg.norm(tensor)) or 1))
     model.flat -= noisy_sum

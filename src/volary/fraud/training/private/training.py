@@ -79,7 +79,7 @@ def _run_step(
     if is_paused:
         trainer.set_data_problem(None)
     trainer.synchronize()
-    apply_noisy_sum(model, compute_noisy_sum(model, dataset, sampling, claim))
+    apply_noisy_sum(model, compute_noisy_sum(model, dataset, sampling, claim), claim.step_factor)
     trainer.submit()
     return False
 
