@@ -56,6 +56,7 @@ def sample_records(data: LocalData, schema: FeatureSchema, rng: np.random.Genera
     A holdout with few frauds is enlarged. The shared version then looks better than it is, and so gets more weight.
     Recent frauds wait for the legitimate records of their time, or anything that is new would count as fraud.
     """
+    data.encode_files(_THREAD_COUNT)
     records = data.load()
     fraud_count = max(1, records.holdout_fraud_count + records.source.fraud_count)
     fraction = min(_MAX_ENLARGED_FRACTION, _SUFFICIENT_FRAUD_COUNT / fraud_count)

@@ -7,7 +7,7 @@ import tempfile
 import threading
 import weakref
 from collections.abc import Iterator, Sequence
-from concurrent.futures import CancelledError
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from pathlib import Path
@@ -144,6 +144,19 @@ class LocalData:
                     raise InputError(f"{error} again; check the disk of `state_directory`") from error
                 logger.warning("%s; their file is read again", error)
 
+    def encode_files(self, thread_count: int) -> None:
+        """Parse the files in parallel, so that `load` finds them encoded. An exception sets `stop`."""
+        self._cache.retain_entries(files := list_files(self.config.path))
+        with ThreadPoolExecutor(thread_count) as executor:
+            try:
+                list(executor.map(self._open_entry, files))
+            except BaseException:
+                self.stop.set()
+                raise
+
+    def _open_entry(self, file: FileRevision) -> Entry:
+        return self._cache.open_entry(file) or self._cache.create_entry(file, self._check_stop)
+
     def _open_parts(self, errors: list[str] | None) -> list[Part]:
         """Append to `errors` what makes a file unusable, or raise it if that is None."""
         try:
@@ -157,7 +170,7 @@ class LocalData:
         entries: dict[Path, Entry] = {}
         for file in self.loaded_files:
             try:
-                entry = self._cache.open_entry(file) or self._cache.create_entry(file, self._check_stop)
+                entry = self._open_entry(file)
                 self._range_check.check_file(file.path, entry.column_sums)
                 entries[file.path] = entry
             except InputError as error:
