@@ -20,7 +20,7 @@ from volary.client.download import (
     follow_route,
     plan_route,
 )
-from volary.client.store_client import ForkError
+from volary.client.heads import ForkError
 from volary.codec.sparse import apply_delta
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest

@@ -9,7 +9,7 @@ from tests.support.cluster import Cluster
 from tests.support.restore import restore_store
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client.download import LocalModel, Position, fetch_genesis, plan_route
-from volary.client.store_client import ForkError
+from volary.client.heads import ForkError
 from volary.protocol.errors import UnavailableError
 
 pytestmark = pytest.mark.integration

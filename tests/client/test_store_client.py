@@ -12,9 +12,10 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client import failover, race, upload_path
+from volary.client.heads import ForkError
 from volary.client.replica_list import ReplicaList
 from volary.client.saved_roster import TrustedRoster
-from volary.client.store_client import ForkError, StoreClient
+from volary.client.store_client import StoreClient
 from volary.client.transport import Request
 from volary.codec.snapshot import compress_chunk
 from volary.concurrency import cancel_tasks

@@ -3,11 +3,13 @@
 import asyncio
 import heapq
 import math
+from types import SimpleNamespace
 
 import pytest
 
+from tests.support.slices import SLICED_LAYOUT
 from volary.protocol.errors import Reason, RefusalError
-from volary.storage import admission
+from volary.storage import admission, scatter
 from volary.storage.admission import TARGET_SCATTER_SECONDS, UploadPacer
 
 SIZE = 1_000_000
@@ -83,3 +85,24 @@ async def test_the_trainer_that_has_waited_longest_is_admitted_first(monkeypatch
     pacer.scattering_bytes = 0
     await asyncio.gather(*tasks.values())
     assert admitted == [30, 5, 0]
+
+
+async def test_a_queue_at_one_node_slows_the_uploads_and_its_distance_does_not(monkeypatch):
+    clock, node_ids = SimpleNamespace(now=0.0), [f"bank{index}/storage" for index in range(3)]
+    monkeypatch.setattr(scatter, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(scatter, "MIN_SLOW_SECONDS", 3600.0)
+    monkeypatch.setattr(scatter, "select_pieces", lambda bundle, _: bundle)
+
+    def push_bundle(node_id, last_node_seconds):
+        async def answer():
+            if node_id == node_ids[0]:
+                for _ in range(20):  # The others' answers are handled meanwhile.
+                    await asyncio.sleep(0)
+                clock.now += last_node_seconds
+            return True
+
+        return asyncio.create_task(answer())
+
+    membership = SimpleNamespace(storage_nodes=dict.fromkeys(node_ids))
+    store_bundle = scatter.Scatter(SLICED_LAYOUT, membership, SimpleNamespace(push_bundle=push_bundle)).store_bundle
+    assert [await store_bundle(seconds) for seconds in (1.25, 1.25, 3.25)] == [0.0, 0.0, 2.0]

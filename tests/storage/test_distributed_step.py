@@ -10,6 +10,8 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import select_covered
 from volary.protocol.storage import HOLD_SECONDS, StepCall, StepProgress
 from volary.store.commit import scheduler, sharded_step
+from volary.store.ledger import transactions
+from volary.store.ledger.view import InboxValue
 from volary.store.retention.slices import SliceMaintenance
 from volary.store.shards import rounds
 
@@ -179,3 +181,10 @@ async def test_a_slice_that_rotted_on_two_disks_is_copied_from_the_third(tmp_pat
                 data[len(data) // 4] ^= 1
                 path.write_bytes(data)
         await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
+
+
+async def test_inbox_entries_of_release_0_7_0_lack_the_header(tmp_path, monkeypatch):
+    monkeypatch.setattr(transactions, "InboxValue", lambda *fields: InboxValue(*fields[:3]))
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+        assert not any(entry.header for entry in cluster.replicas[0].ledger.view.inbox.values())

@@ -1,6 +1,7 @@
 """One contract for both metadata back ends. The tests share a store, so each uses keys under its own prefix."""
 
 import asyncio
+import functools
 import random
 import sqlite3
 
@@ -103,8 +104,10 @@ async def test_invalid_batch_is_refused(store, batch):
     assert (await store.read([], barrier=True)).revision == revision
 
 
-@pytest.mark.parametrize("barrier", [False, True])
-async def test_reads_match_a_model(store, prefix, barrier):
+@pytest.mark.parametrize("consistency", ["local", "quorum", "barrier"])
+async def test_reads_match_a_model(store, prefix, consistency):
+    barrier = consistency == "barrier"
+    read = store.read_locally if consistency == "local" else functools.partial(store.read, barrier=barrier)
     rng = random.Random(1)
     names = ["a", "a/", "a/1", "a/é", "a0", "b", "b/1"]
     model = {}
@@ -115,7 +118,7 @@ async def test_reads_match_a_model(store, prefix, barrier):
         model[key] = Entry(key, bytes([index]), revisions[-1])
         prefixes = tuple(prefix + name for name in rng.choices(names, k=rng.randrange(4)))
         after_revision = rng.choice([0, *revisions[-4:]])
-        result = await store.read(prefixes, after_revision=after_revision, barrier=barrier)
+        result = await read(prefixes, after_revision=after_revision)
         expected = [model[key] for key in sorted(model) if key.startswith(prefixes)]
         assert list(result.entries) == [entry for entry in expected if entry.revision > after_revision]
         assert result.revision == revisions[-1]

@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from volary.client.store_client import StoreClient, VerifiedHead
+from volary.client.heads import VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.identity.certificates import read_identity
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.chain import Manifest

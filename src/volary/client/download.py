@@ -11,7 +11,8 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from volary.client.store_client import ForkError, StoreClient, VerifiedHead
+from volary.client.heads import ForkError, VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta

@@ -4,7 +4,8 @@ A successor stores the inherited rule version as the suffix `.ruleN` of its `cha
 """
 
 from volary.client.download import REPLICA_LAG_SECONDS
-from volary.client.store_client import StoreClient, VerifiedHead
+from volary.client.heads import VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 

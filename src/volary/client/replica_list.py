@@ -5,6 +5,8 @@ from collections.abc import Set
 import msgspec
 
 from volary.client.saved_roster import TrustedRoster
+from volary.identity.roster import parse_url
+from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster
 
 
@@ -36,3 +38,16 @@ class ReplicaList(msgspec.Struct, frozen=True):
         if unlisted_urls == configured_urls:
             return unlisted_urls, self.urls
         return unlisted_urls | self.urls, frozenset()
+
+
+def check_replica_url(url: str) -> str:
+    """Return `url` without a trailing slash, or raise InputError. It may omit port 443."""
+    url = url.rstrip("/")
+    if not url.startswith("https://"):
+        raise InputError(f"replica_urls: {url!r} does not start with https://")
+    has_port = ":" in url.removeprefix("https://").rpartition("]")[2]
+    try:
+        parse_url(url if has_port else f"{url}:443")
+    except InputError as error:
+        raise InputError(f"replica_urls: {error}") from error
+    return url

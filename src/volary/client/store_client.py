@@ -18,7 +18,15 @@ from urllib.parse import quote
 import msgspec
 
 from volary.client.failover import ReplicaSet
-from volary.client.replica_list import ReplicaList
+from volary.client.heads import (
+    ForkError,
+    VerifiedHead,
+    check_nonce,
+    check_successor,
+    check_update_id,
+    verify_head_response,
+)
+from volary.client.replica_list import ReplicaList, check_replica_url
 from volary.client.responses import decode_json, decode_manifest_page, encode_query
 from volary.client.roster_trust import FetchBlob, RosterTrust
 from volary.client.storage_nodes import StorageEndpoints
@@ -28,14 +36,14 @@ from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME, STORAGE_DNS_NAME
 from volary.identity.expiry import ExpiryMonitor
-from volary.identity.roster import compute_roster_hash, parse_url
+from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.attribution import VersionUpdates
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReset
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
@@ -43,17 +51,13 @@ from volary.protocol.messages import (
     Head,
     HeadQuery,
     HeadResponse,
-    HeadStatement,
     Outcome,
     QuorumQuery,
     RollbackRequest,
     Status,
     SubmitQuery,
-    UpdateState,
     Witness,
-    combine_nonces,
 )
-from volary.protocol.outcome_tree import compute_outcome_root
 from volary.protocol.roster import Member, Role, Roster, Signed, decode_roster
 from volary.protocol.statements import (
     CertifiedSnapshot,
@@ -80,18 +84,6 @@ FRESHNESS_INTERVAL_SECONDS = 60.0
 _SLOW_CALL_SECONDS = 5.0
 
 
-class ForkError(IntegrityError):
-    """Two signed heads of one epoch are not on one chain."""
-
-
-class VerifiedHead(msgspec.Struct, frozen=True):
-    """A poll's response, with its head and manifest decoded and verified."""
-
-    head: Head
-    manifest: Manifest
-    response: HeadResponse
-
-
 class _StatusDocument(msgspec.Struct, frozen=True):
     status: Status
 
@@ -108,7 +100,7 @@ class StoreClient:
         self.timeout = timeout
         self.witness = witness or Witness()
         self.verifier = Verifier(config.credentials.authority_certificate, config.chain_id)
-        self._configured_urls = set(map(_check_replica_url, config.replica_urls))
+        self._configured_urls = set(map(check_replica_url, config.replica_urls))
         self.replicas = ReplicaSet(self._configured_urls)
         self.storage = StorageEndpoints()
         self.roster: Roster | None = None
@@ -203,7 +195,7 @@ class StoreClient:
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float, is_storage: bool = False) -> Acknowledgement:
-            nonlocal held_size
+            nonlocal held_size, start_time
             offset = size if (next(attempt_numbers) or is_storage) and size >= MIN_RESUMABLE_SIZE else 0
             if not is_storage:
                 await self._present_witness_if_due(url, stall_timeout)
@@ -218,7 +210,8 @@ class StoreClient:
                     if error.reason is not Reason.OFFSET_MISMATCH:
                         raise
                     offset = error.expected or 0
-                    held_size = max(held_size, offset)
+                    # A second attempt must not keep the position, or it would be admitted and upload a duplicate.
+                    held_size, start_time = max(held_size, offset), time.monotonic()
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
         async def send_padding(url: str, padding_size: int) -> None:
@@ -260,7 +253,7 @@ class StoreClient:
             )
             if statement.min_version > min_version:
                 raise IntegrityError(f"the outcome has min_version {statement.min_version}, expected {min_version}")
-            return _check_update_id(statement.outcome, update_id)
+            return check_update_id(statement.outcome, update_id)
 
         return await self.replicas.call_any(attempt, self.timeout)
 
@@ -310,7 +303,7 @@ class StoreClient:
             response = decode_json(body, HeadResponse)
             response = msgspec.structs.replace(response, manifest=response.manifest or manifest)
             try:
-                head = self._accept_head(await self._verify_head_response(response, query, cached_head, url))
+                head = self._accept_head(await verify_head_response(self._trust, response, query, cached_head, url))
             except ForkError as error:
                 await self._report_fork(url, stall_timeout)
                 return error
@@ -576,7 +569,7 @@ class StoreClient:
         query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16), min_version=min_version)
         signed = decode_json(await self._read_path(url, f"{path}?{encode_query(query)}"), Signed)
         statement = await self._trust.verify_statement(signed, body_type, url)
-        _check_nonce(statement.nonce, query.nonce)
+        check_nonce(statement.nonce, query.nonce)
         return statement
 
     async def _read_state(self, url: str) -> StateStatement:
@@ -651,84 +644,13 @@ class StoreClient:
         self.witness = msgspec.structs.replace(self.witness, acknowledgement=signed)
         return acknowledgement
 
-    async def _verify_head_response(
-        self, response: HeadResponse, query: HeadQuery, cached_head: Signed | None, url: str
-    ) -> VerifiedHead:
-        """A final `outcome` that no quorum has signed becomes `pending`."""
-        signed, outcome = response.head, response.outcome
-        if cached_head is not None and signed.body == cached_head.body:
-            signed, statement = cached_head, decode_object(cached_head.body, HeadStatement)
-        else:
-            statement = await self._trust.verify_statement(signed, HeadStatement, url)
-        if query.nonce:
-            _check_nonce(
-                statement.nonce, combine_nonces(response.nonces if query.nonce in response.nonces else [query.nonce])
-            )
-        manifest = decode_object(response.manifest, Manifest)
-        if compute_hash(response.manifest) != statement.hash or manifest.version != statement.version:
-            raise IntegrityError(f"manifest does not match the signed head of version {statement.version}")
-        if outcome is not None and response.outcome_proof is not None:
-            _check_update_id(outcome, query.update_id or outcome.update_id)
-            if compute_outcome_root(outcome, response.outcome_proof) != statement.outcome_root:
-                raise IntegrityError(f"the outcome of update {outcome.update_id} is not in version {statement.version}")
-        elif response.signed_outcome is not None:
-            signed_outcome = await self._trust.verify_statement(response.signed_outcome, OutcomeStatement, url)
-            _check_nonce(signed_outcome.nonce, query.nonce)
-            outcome = _check_update_id(signed_outcome.outcome, query.update_id)
-        elif query.update_id and query.nonce:
-            raise IntegrityError(f"the outcome of update {query.update_id} has no certificate")
-        elif outcome is not None and outcome.state is not UpdateState.UNKNOWN:
-            outcome = Outcome(
-                outcome.update_id, UpdateState.PENDING, outcome.trainer, is_payload_missing=outcome.is_payload_missing
-            )
-        response = msgspec.structs.replace(
-            response, head=signed, outcome=outcome, rollback_version=statement.rollback_version
-        )
-        return VerifiedHead(Head(statement.epoch, statement.version, statement.hash), manifest, response)
-
     def _accept_head(self, verified: VerifiedHead) -> VerifiedHead:
         if (seen := self._head) is not None:
-            _check_successor(seen, verified.head, verified.manifest)
+            check_successor(seen, verified.head, verified.manifest)
         self._head = verified.head
         self.witness = Witness(verified.response.head, self.witness.acknowledgement, verified.response.manifest)
         return verified
 
 
-def _check_nonce(nonce: str, expected: str) -> None:
-    if nonce != expected:
-        advice = "" if nonce else ". A replica of release 0.7.0 signs no nonce: upgrade the replicas first"
-        raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}{advice}")
-
-
-def _check_update_id(outcome: Outcome, expected: str | None) -> Outcome:
-    if outcome.update_id != expected:
-        raise IntegrityError(f"the outcome is that of update {outcome.update_id}, expected {expected}")
-    return outcome
-
-
-def _check_replica_url(url: str) -> str:
-    """Return `url` without a trailing slash, or raise InputError. It may omit port 443."""
-    url = url.rstrip("/")
-    if not url.startswith("https://"):
-        raise InputError(f"replica_urls: {url!r} does not start with https://")
-    has_port = ":" in url.removeprefix("https://").rpartition("]")[2]
-    try:
-        parse_url(url if has_port else f"{url}:443")
-    except InputError as error:
-        raise InputError(f"replica_urls: {error}") from error
-    return url
-
-
 def _rank_status(status: Status) -> float:
     return 0.0 if status.is_current else status.age_seconds or math.inf
-
-
-def _check_successor(seen: Head, head: Head, manifest: Manifest) -> None:
-    if head.epoch < seen.epoch or head.version < seen.version:
-        raise UnavailableError(
-            f"head is version {head.version} of epoch {head.epoch}, "
-            f"below version {seen.version} of epoch {seen.epoch} that this client has seen"
-        )
-    stated_hash = {head.version: head.hash, head.version - 1: manifest.parent}.get(seen.version, seen.hash)
-    if head.epoch == seen.epoch and stated_hash != seen.hash:
-        raise ForkError(f"version {seen.version} has hash {stated_hash} at the store, but had hash {seen.hash}")

@@ -16,8 +16,9 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from volary.aggregator.recomputation import find_rollback_mismatch, read_remote_blobs
+from volary.client.heads import VerifiedHead
 from volary.client.lineage import is_version_in_chain
-from volary.client.store_client import StoreClient, VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.concurrency import map_concurrently
 from volary.identity.roster import compute_roster_hash, validate_roster_change
 from volary.identity.signatures import Signer

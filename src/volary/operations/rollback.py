@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Callable
 
 from volary.client.download import fetch_ancestor
-from volary.client.store_client import POLL_SECONDS, StoreClient, VerifiedHead
+from volary.client.heads import VerifiedHead
+from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
 from volary.protocol.messages import RollbackRequest

@@ -48,7 +48,7 @@ class SubmitQuery(msgspec.Struct, frozen=True):
     """The trainer's on the `UpdateStatement`, in hexadecimal. With it, the acknowledgement is a quorum certificate."""
     slice_root: SliceRoot = ""
     waited_seconds: Count = 0
-    """Since the first attempt. A busy storage node admits the update that has waited longest."""
+    """Since the first attempt, or the last admission. A busy storage node admits the update that has waited longest."""
 
 
 class QuorumQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -15,9 +15,10 @@ from volary.client.download import (
     follow_route,
     plan_route,
 )
+from volary.client.heads import VerifiedHead
 from volary.client.progress import show_progress
 from volary.client.relay import Relay
-from volary.client.store_client import POLL_SECONDS, VerifiedHead
+from volary.client.store_client import POLL_SECONDS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError

@@ -10,7 +10,8 @@ from typing import TypeVar
 
 import msgspec
 
-from volary.client.store_client import StoreClient, VerifiedHead
+from volary.client.heads import VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Outcome
 from volary.retry import retry_operation

@@ -11,7 +11,8 @@ import msgspec
 import numpy as np
 
 from volary.client.download import fetch_genesis
-from volary.client.store_client import StoreClient, VerifiedHead
+from volary.client.heads import VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport
 from volary.codec.layout import Layout
 from volary.codec.slicing import compute_payload_root
