@@ -25,8 +25,32 @@ _BUSY_SECONDS = 20.0
 _MIN_BYPASS_SECONDS = 20.0
 _MAX_BYPASS_SECONDS = 1800.0
 """A bank's firewall may block the storage nodes for good."""
+_SAVE_SECONDS = 3.0
+"""An admitted upload is usually saved within this time, also under overload."""
 
 logger = logging.getLogger(__name__)
+
+
+class Admissions:
+    """Of one update. Its concurrent attempts wait at several busy nodes, which admit them at nearly the same time."""
+
+    def __init__(self) -> None:
+        self._url: str | None = None
+        self._start_time = time.monotonic()
+        """Of the first attempt, and then of the last admission."""
+
+    def get_waited_seconds(self) -> int:
+        return round(time.monotonic() - self._start_time)
+
+    def accept_admission(self, url: str) -> None:
+        """Raise RefusalError `rate_limited` if the upload would duplicate one that has just begun."""
+        if self._url not in (None, url) and time.monotonic() - self._start_time < _SAVE_SECONDS:
+            raise RefusalError(Reason.RATE_LIMITED, f"{self._url} has just admitted the update")
+        self._url, self._start_time = url, time.monotonic()
+
+    def record_failure(self, url: str) -> None:
+        if url == self._url:
+            self._url = None
 
 
 class StorageEndpoints:

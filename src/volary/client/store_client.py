@@ -29,7 +29,7 @@ from volary.client.heads import (
 from volary.client.replica_list import ReplicaList, check_replica_url
 from volary.client.responses import decode_json, decode_manifest_page, encode_query
 from volary.client.roster_trust import FetchBlob, RosterTrust
-from volary.client.storage_nodes import StorageEndpoints
+from volary.client.storage_nodes import Admissions, StorageEndpoints
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
@@ -168,7 +168,7 @@ class StoreClient:
         storage node, which answers when it has room for the upload.
         """
         update_id, size = compute_update_id(header), len(payload)
-        attempt_numbers, held_size, start_time = itertools.count(int(is_retry)), 0, time.monotonic()
+        attempt_numbers, held_size, admissions = itertools.count(int(is_retry)), 0, Admissions()
 
         async def upload(url: str, stall_timeout: float, offset: int, is_storage: bool) -> bytes:
             query = SubmitQuery(
@@ -181,7 +181,7 @@ class StoreClient:
                 header.rebased_version,
                 self._signer.sign(UpdateStatement(update_id), self.verifier.chain_id).signature.hex(),
                 header.slice_root,
-                round(time.monotonic() - start_time),
+                admissions.get_waited_seconds(),
             )
             request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
@@ -195,7 +195,7 @@ class StoreClient:
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float, is_storage: bool = False) -> Acknowledgement:
-            nonlocal held_size, start_time
+            nonlocal held_size
             offset = size if (next(attempt_numbers) or is_storage) and size >= MIN_RESUMABLE_SIZE else 0
             if not is_storage:
                 await self._present_witness_if_due(url, stall_timeout)
@@ -210,8 +210,12 @@ class StoreClient:
                     if error.reason is not Reason.OFFSET_MISMATCH:
                         raise
                     offset = error.expected or 0
-                    # A second attempt must not keep the position, or it would be admitted and upload a duplicate.
-                    held_size, start_time = max(held_size, offset), time.monotonic()
+                    held_size = max(held_size, offset)
+                    if is_storage:
+                        admissions.accept_admission(url)
+                except UnavailableError:
+                    admissions.record_failure(url)
+                    raise
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
         async def send_padding(url: str, padding_size: int) -> None:

@@ -65,7 +65,7 @@ class SliceMaintenance:
     async def repair_pending_updates(self) -> None:
         """Only reachable copies count, since the next step needs them.
 
-        A slice with one copy holds up its step, and is copied at once. Third copies follow at a bounded rate, which
+        A slice with one copy holds up its step, and is copied first. Third copies follow at a bounded rate, which
         leaves the links to uploads, and the newest first, since the oldest updates are about to be committed.
         """
         storage, pending = self._storage, self._ledger.view.pending
@@ -78,7 +78,8 @@ class SliceMaintenance:
             urgent_masks = storage.holdings.find_scarce_slices(masks, AGREEMENT_COUNT, storage.reachable_ids)
             urgent_items = [(name, mask & masks[name]) for name, mask in urgent_masks.items()]
             self._start_repairs("urgent", urgent_items, AGREEMENT_COUNT, len(urgent_items))
-            self._start_repairs("pending", list(masks.items())[::-1], COPY_COUNT, _MAX_REPAIR_COUNT)
+            if not urgent_masks:
+                self._start_repairs("pending", list(masks.items())[::-1], COPY_COUNT, _MAX_REPAIR_COUNT)
 
     async def repair_retained_updates(self) -> None:
         """Only audits read these, so a node's copies count until it returns without them or is revoked."""

@@ -156,21 +156,28 @@ class StorageNodes:
     async def copy_slices(self, node_id: str, masks: Mapping[str, int]) -> bool:
         """Have `node_id` fetch the slices in `masks`, by update ID, that it lacks. Return whether each had a source."""
         source_ids = [source_id for source_id in self._shuffle_reachable() if source_id != node_id]
+        failed_ids: set[str] = set()
 
-        async def send_order(order: CopyOrder) -> bool:
-            if order.source_id not in source_ids:
-                return False
-            if await self.calls.call_node(node_id, COPIES_PATH, order, bool, _COPY_STALL_SECONDS):
-                return True
-            if order.source_id in source_ids:
-                source_ids.remove(order.source_id)
+        async def send_order(order: CopyOrder) -> str | None:
+            """Return the source if it has delivered."""
+            if order.source_id not in failed_ids:
+                if await self.calls.call_node(node_id, COPIES_PATH, order, bool, _COPY_STALL_SECONDS):
+                    return order.source_id
+                failed_ids.add(order.source_id)
                 self._record_read_failure(order.source_id)
-            return False
+            return None
 
         while True:
             orders, is_complete = self._create_orders(node_id, masks, source_ids)
-            if all(await map_concurrently(send_order, orders, _COPY_CONCURRENCY)):
+            if all(delivered_ids := await map_concurrently(send_order, orders, _COPY_CONCURRENCY)):
                 return is_complete
+            # A source that has delivered some orders may only be overloaded, and may be the last holder.
+            source_ids = [name for name in source_ids if name not in failed_ids or name in delivered_ids]
+            failed_ids.clear()
+            completed = [order for order, name in zip(orders, delivered_ids, strict=True) if name]
+            masks = dict(masks)
+            for order in completed:
+                masks |= {name: masks[name] & ~mask for name, mask in order.masks.items()}
 
     def _create_orders(
         self, node_id: str, masks: Mapping[str, int], source_ids: list[str]

@@ -63,6 +63,8 @@ class Rounds:
         """By node: the slices that it computes."""
         self._round_seconds: list[float] = []
         self._copy_seconds: dict[str, float] = {}
+        self._copying_parts: set[tuple[str, int]] = set()
+        """The node and the slices of each worker that does not hold them yet."""
         self._failed_ids: set[str] = set()
         self._workers: list[asyncio.Task[None]] = []
         self._changed = Notifier()
@@ -142,6 +144,8 @@ class Rounds:
         cutoff = time.monotonic() - LAG_SECONDS / 2
         late_slices = (index for index, start_time in self._lag_start_times.items() if start_time < cutoff)
         lagging_mask = create_mask(index for index in late_slices if not self._find_agreed_hash(index))
+        # A second copy would come from the same source as the one in progress.
+        lagging_mask &= ~select_covered((mask for node_id, mask in self._copying_parts if node_id in assignment), 1)
         for *_, node_id, part in sorted(costly_parts):
             if part & (lagging_mask | ~select_covered(map(self._masks.__getitem__, assignment), AGREEMENT_COUNT)):
                 self._start_worker(node_id, part)
@@ -190,7 +194,9 @@ class Rounds:
         sent_count, answered_count, keep_alive_time = 0, 0, 0.0
         try:
             start_time = time.monotonic()
+            self._copying_parts.add((node_id, mask))
             await self._provide_slices(node_id, mask)
+            self._copying_parts.remove((node_id, mask))
             self._copy_seconds[node_id] = round(time.monotonic() - start_time, 1)
             while node_id not in self._failed_ids:
                 if (input_count := len(self._inputs)) == answered_count and time.monotonic() < keep_alive_time:
