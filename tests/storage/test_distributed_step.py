@@ -1,6 +1,8 @@
 """The step on storage nodes. `check_merged` compares each version with one process's result for whole payloads."""
 
 import asyncio
+import itertools
+import time
 
 import pytest
 
@@ -8,12 +10,12 @@ from tests.support.storage import ShardedCluster
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import select_covered
-from volary.protocol.storage import HOLD_SECONDS, StepCall, StepProgress
+from volary.protocol.storage import COPIES_PATH, HOLD_SECONDS, StepCall, StepProgress
 from volary.store.commit import scheduler, sharded_step
 from volary.store.ledger import transactions
 from volary.store.ledger.view import InboxValue
 from volary.store.retention.slices import SliceMaintenance
-from volary.store.shards import rounds
+from volary.store.shards import nodes, rounds
 
 pytestmark = pytest.mark.integration
 
@@ -188,3 +190,26 @@ async def test_inbox_entries_of_release_0_7_0_lack_the_header(tmp_path, monkeypa
     async with ShardedCluster(tmp_path, 3) as cluster:
         await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
         assert not any(entry.header for entry in cluster.replicas[0].ledger.view.inbox.values())
+
+
+@pytest.mark.parametrize("failing_indices", [{1}, {0, 1, 2}])
+async def test_the_last_holder_is_asked_again_only_if_it_has_delivered_something(
+    tmp_path, monkeypatch, failing_indices
+):
+    monkeypatch.setattr(nodes, "MAX_BATCH_SIZE", 1)
+    monkeypatch.setattr(nodes, "_COPY_CONCURRENCY", 1)
+    async with ShardedCluster(tmp_path, 2) as cluster:
+        storage, call_indices, delivered_ids = cluster.replicas[0].storage, itertools.count(), []
+        masks, call_node = {name * 64: 1 for name in "abc"}, storage.calls.call_node
+
+        async def answer_order(node_id, path, order, *arguments):
+            if path != COPIES_PATH:
+                return await call_node(node_id, path, order, *arguments)
+            if is_delivered := next(call_indices) not in failing_indices:
+                delivered_ids.extend(order.masks)
+            return is_delivered
+
+        monkeypatch.setattr(storage.calls, "call_node", answer_order)
+        storage.holdings.apply_changes(cluster.get_node_id(0), masks, time.monotonic())
+        is_complete = await storage.copy_slices(cluster.get_node_id(1), masks)
+        assert (is_complete, delivered_ids) == ((True, list(masks)) if failing_indices == {1} else (False, []))

@@ -1,8 +1,11 @@
 """When a client leaves the storage nodes for the replicas."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from volary.client.storage_nodes import StorageEndpoints
+from volary.client import storage_nodes
+from volary.client.storage_nodes import Admissions, StorageEndpoints
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Member, Parameters, Role, Roster
 
@@ -68,3 +71,22 @@ async def test_a_client_leaves_a_busy_node_only_after_a_while(monkeypatch, busy_
         with pytest.raises(UnavailableError):
             await endpoints.call_any(attempt, 0, int)
     assert len(urls) == expected_count
+
+
+@pytest.mark.parametrize("cause", ["first upload is overdue", "first upload has failed"])
+def test_a_second_node_gets_no_upload_while_the_first_is_recent(monkeypatch, cause):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(storage_nodes, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    admissions, clock.now = Admissions(), 20.0
+    assert admissions.get_waited_seconds() == 20
+    admissions.accept_admission("first")
+    admissions.accept_admission("first")
+    admissions.record_failure("second")
+    with pytest.raises(RefusalError) as error:
+        admissions.accept_admission("second")
+    assert (error.value.reason, admissions.get_waited_seconds()) == (Reason.RATE_LIMITED, 0)
+    if cause == "first upload is overdue":
+        clock.now += 10
+    else:
+        admissions.record_failure("first")
+    admissions.accept_admission("second")
