@@ -17,7 +17,9 @@ from volary.store.quorum.verdicts import Verdict
 
 
 @pytest.mark.integration
-async def test_an_acknowledgement_is_signed_without_a_read_from_the_quorum(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_scan_cheap", [False, True])
+async def test_an_acknowledgement_is_signed_without_a_read_from_the_quorum(tmp_path, monkeypatch, is_scan_cheap):
+    monkeypatch.setattr("volary.store.ledger.transactions.MAX_CHEAP_SCAN_COUNT", 100 if is_scan_cheap else -1)
     monkeypatch.setattr(publisher, "MAX_VIEW_AGE_SECONDS", 3600.0)
     async with Cluster(tmp_path, replica_count=3) as cluster:
         signer, is_blocked = cluster.replicas[0], asyncio.Event()
@@ -33,7 +35,7 @@ async def test_an_acknowledgement_is_signed_without_a_read_from_the_quorum(tmp_p
         update_id = compute_update_id(header)
         await wait_until(lambda: signer.ledger.find_inbox_entries({update_id: header.trainer}))
         await wait_until(lambda: signer.confirmations.is_stored(update_id))
-        assert update_id not in signer.ledger.view.pending
+        assert (update_id in signer.ledger.view.pending) == is_scan_cheap
         other_sequence = Acknowledgement(acknowledgement.epoch, update_id, header.trainer, 2, header.base_version)
         bodies = list(map(encode_object, (acknowledgement, other_sequence)))
         signature, verdict = (await signer.confirmations.answer_statements(bodies)).answers

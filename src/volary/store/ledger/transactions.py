@@ -61,6 +61,8 @@ from volary.store.metadata.interface import (
 
 INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
+MAX_CHEAP_SCAN_COUNT = 256
+"""Of inbox keys. etcd scans every key for a refresh, which also lets a full buffer be sealed before the next poll."""
 _MAX_UNPINNED_VERSION_COUNT = 256
 _MAX_READ_GAP_SECONDS = 2.0
 """A longer time between two reads means that the replica had lost its quorum, unless it is the only replica."""
@@ -125,12 +127,14 @@ class Ledger:
 
     async def find_inbox_entries(self, trainers_by_id: Mapping[str, str]) -> dict[str, InboxEntry]:
         """Return, by update ID, the entries that are pending in the view, or that the local member applied after it."""
-        entries = {name: self.view.pending[name] for name in trainers_by_id if name in self.view.pending}
-        if keys := [INBOX_PREFIX + trainer for name, trainer in trainers_by_id.items() if name not in entries]:
-            prefixes = keys if len(keys) <= MAX_BATCH_SIZE else [INBOX_PREFIX]
-            changes = await self._metadata.read_locally(prefixes, after_revision=self.view.revision)
-            entries |= {entry.update.update_id: entry for entry in map(decode_inbox_entry, changes.entries)}
-        return entries
+        keys = [INBOX_PREFIX + trainer for name, trainer in trainers_by_id.items() if name not in self.view.pending]
+        entries: dict[str, InboxEntry] = {}
+        if 0 < len(keys) <= MAX_BATCH_SIZE and len(self.view.inbox) > MAX_CHEAP_SCAN_COUNT:
+            changes = await self._metadata.read_locally(keys, after_revision=self.view.revision)
+            entries = {entry.update.update_id: entry for entry in map(decode_inbox_entry, changes.entries)}
+        elif keys:
+            await self.refresh_locally()
+        return entries | {name: self.view.pending[name] for name in trainers_by_id if name in self.view.pending}
 
     async def reload(self) -> LedgerView:
         """Read everything again. Needed after the local member was replaced, since revisions may have been reused."""
