@@ -40,7 +40,7 @@ Departures from the first design, and why:
 
 ## The protocol in detail
 
-Each replica polls the ledger into a view that may be old. It decides on that view, and the transaction compares
+Each replica polls the ledger into a view that may be old, and [reads its own member](version-latency.md#reads-from-the-local-member) for what it expects. It decides on that view, and the transaction compares
 everything that the decision relied on.
 
 | Step | What happens | The transaction compares |

@@ -17,7 +17,7 @@ type and one verifier. `Quorum` is a value, a set of signers and a threshold, so
 | Batching | A Merkle root per batch, or one signature per statement in a batched request | Batched requests. Signature verification was 3.6% of a replica's profile samples at 60 updates/s. Requests and reads from etcd cost more, and a Merkle root saves neither |
 | Outcomes | A proof from the head and the record, or a statement | A statement. Trainers may not read records, and `pending` and `unknown` need one anyway |
 | Trainer's signature | Inside the update's ID, checked by the step; or beside it, checked before storage | Beside it. The ID stays computable without a key, the step's bytes are unchanged, and a forged update is simply a missing payload |
-| Which replicas step | All, or the first ranks of a majority | A majority, and the others after 3 s |
+| Which replicas step | All, or the first ranks of a majority | A majority, and the others after 3 s, or [at once](version-latency.md#spare-signers) if steps are long |
 | Trust in the ledger's head | Recompute it on demand, or store the step's certificate with it | Store it. Recomputation needs payloads, and says nothing about the parent |
 | Remote proposals | Keep or delete | Deleted. A majority computes each version anyway |
 

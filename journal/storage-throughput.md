@@ -96,7 +96,4 @@ receives 175 kB of each instead of 290 kB, and its link is not the limit. Not bu
 | Damage stayed unnoticed until a step | Nodes scrub, and a record's signature has a checksum |
 
 ## Next
-1. Combine the outputs in a child process of the replica, and let nodes cache the roster and the parent's delta.
-2. Overlap the registration with the scatter.
-3. Keep a refused trainer's position under overload.
-4. Let aggregators read pieces from the nodes. Through a replica's link they cannot keep up above 110 updates a second.
+[Later work](version-latency.md) shortened the step and the acknowledgement. Aggregators still read through a replica's link, so they cannot keep up above 110 updates a second.

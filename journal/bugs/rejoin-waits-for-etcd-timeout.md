@@ -1,4 +1,4 @@
-# Most rejoins take 7 s longer than necessary (open)
+# Most rejoins take 7 s longer than necessary (not fixed: within the target)
 
 **Symptom.** A wiped replica of three was `ready` after 11.4 s at version 1,041, and with 0.7.0 after 3.6 s at version 1,727.
 The first guess was a cost for each version, from certificates or the archive. It was wrong: the time has two modes.
@@ -24,4 +24,4 @@ since it delays the learner's messages. That was not measured.
 | Restart a learner that has a snapshot and does not answer | The supervisor cannot tell this from a slow disk, and a restart costs over 1 s of the 7 |
 | Hold the proposal back in the proxy | The proxy would have to parse Raft messages |
 
-The delay is constant, and a majority serves meanwhile.
+The delay is constant, and a majority serves meanwhile. It is a race inside etcd, so no deterministic test shows it, and the target for a rejoin is 10 minutes.
