@@ -358,6 +358,18 @@ def test_checkpoint_before_many_steps_without_a_call_is_discarded(cluster):
         assert trainer.submit() is None
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a loop may take its steps by loading them")
+def test_third_load_of_unknown_weights_in_a_row_is_refused(cluster):
+    with (loop := TorchLoop()).create_trainer(cluster.config) as trainer:
+        run_periods(trainer, loop, 4)
+        for offset in (2, 3):
+            loop.load_weight(INITIAL_WEIGHT + offset)
+            assert trainer.submit() is None
+        loop.load_weight(INITIAL_WEIGHT + 4)
+        with pytest.raises(volary.InputError):
+            trainer.submit()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sdk-jumps.md")
 def test_long_step_that_reverses_the_recent_work_is_kept(cluster):
     with (loop := NumpyLoop()).create_trainer(cluster.config) as trainer:
