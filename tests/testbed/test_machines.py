@@ -21,6 +21,7 @@ from volary.testbed.checking.history import (
     NodeEvent,
     ReadEvent,
     StartEvent,
+    StepEvent,
     StopEvent,
     SubmitEvent,
     read_history,
@@ -77,6 +78,7 @@ def test_commit_gaps_exclude_the_startup_and_an_outage_with_a_torn_write(tmp_pat
     path = tmp_path / "history.jsonl"
     with contextlib.closing(HistoryWriter(path)) as writer:
         writer.record_event(NodeEvent("store/replica", Role.REPLICA, True, time=900))
+        writer.record_event(StepEvent("store/replica", 1, 1.0, time=4610))  # The machine's clock was an hour ahead.
         with path.open("ab") as file:
             file.write(b'{"event":"no\0\0')
         os.utime(path, (1020, 1020))

@@ -1,5 +1,6 @@
 """The formats of history.jsonl and chain.jsonl. Unix times are compared, so separate machines' clocks must agree."""
 
+import math
 import os
 import time
 from collections.abc import Iterable
@@ -218,6 +219,11 @@ HistoryEvent: TypeAlias = (
     | ExportEvent
     | AuditEvent
 )
+
+
+def get_ordering_time(event: HistoryEvent) -> float:
+    """A server's measurements continue while a fault sets its clock wrong, so their times must order no other event."""
+    return -math.inf if isinstance(event, StepEvent | UsageEvent) else event.time
 
 
 class MergedEntry(msgspec.Struct, frozen=True):

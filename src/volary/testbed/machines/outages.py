@@ -4,7 +4,14 @@ import asyncio
 import os
 from pathlib import Path
 
-from volary.testbed.checking.history import FaultEndEvent, FaultEvent, HistoryWriter, NodeEvent, read_history
+from volary.testbed.checking.history import (
+    FaultEndEvent,
+    FaultEvent,
+    HistoryWriter,
+    NodeEvent,
+    get_ordering_time,
+    read_history,
+)
 
 OUTAGE_KIND = "machine_outage"
 
@@ -26,7 +33,7 @@ def record_outage(history_path: Path, history: HistoryWriter, machine_index: int
     down_time = history_path.stat().st_mtime
     os.truncate(history_path, history_path.read_bytes().partition(b"\0")[0].rfind(b"\n") + 1)
     events = read_history(history_path)
-    down_time = max([down_time, *(event.time for event in events)])
+    down_time = max([down_time, *map(get_ordering_time, events)])
     ended_faults = {(event.number, event.target) for event in events if isinstance(event, FaultEndEvent)}
     nodes = {event.node: event.role for event in events if isinstance(event, NodeEvent)}
     number = -(len(events) * _MAX_MACHINE_COUNT + machine_index)  # Planned faults have positive numbers.

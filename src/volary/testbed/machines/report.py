@@ -21,6 +21,7 @@ from volary.testbed.checking.history import (
     StartEvent,
     StopEvent,
     SubmitEvent,
+    get_ordering_time,
 )
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.cluster.cluster import get_link_rates
@@ -65,7 +66,7 @@ def merge_histories(
     bounds: list[HistoryEvent] = [start, stop]
     return [
         replace(event, time=max(event.time, start.time)) if isinstance(event, NodeEvent) else event
-        for event in heapq.merge(*histories, bounds, key=lambda event: event.time)
+        for event in heapq.merge(*histories, bounds, key=get_ordering_time)
     ]
 
 
