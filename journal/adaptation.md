@@ -155,6 +155,14 @@ The last row needs no training. The adapted model therefore adds the calibrated 
 It costs half a point of AUPRC and 0.05 ms per record, and helps only patterns whose categories are ordinary. The goal is still missed. What stands in the way is in the oracle rows: with the tie to the banks removed entirely, 45 frauds give the head 53 to 59%.
 A remedy must give a new pattern more weight without giving it to the false disputes among the newest frauds, as the 16 copies do.
 
+On real processes with seed 9961, three deployed models reached 59, 11 and 46%, while the head had 57 to 67%. The run shared two cores with other tests. The head then overfitted by 2.4 points, which raised no alarm under the
+[new rule](bugs/missed-and-false-alarms.md#honest-drift), but the candidate fell back to the best version. The second bank kept a version from the pattern's first seconds. So drift is a second limit, and it is the optimizer's:
+in the simulation, 256 steps per update were 2.5 to 3.5 points below 64 steps after 500 to 600 s.
+
+### Speed
+At 40 million records, parsing four files at once lowered `adapt` from 91 to 93 s to 65 to 66 s (three simultaneous runs each, on four cores each). The largest remaining part is LightGBM's single thread: 23 s in a profile with 2 million records.
+It could overlap the fine-tuning, which was not needed for the goal.
+
 ### Faults found with a bank's own files
 | Fault | Evidence | Remedy |
 |---|---|---|
