@@ -177,10 +177,10 @@ async def test_an_update_on_unreachable_nodes_is_unavailable_and_not_expired(tmp
         await cluster.check_merged([update_id])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica does not save which updates the nodes hold")
 async def test_a_replica_that_restarts_while_the_nodes_are_unreachable_misses_no_payload(tmp_path):
     async with ShardedCluster(tmp_path, 3) as cluster:
         await restart_replica_without_nodes(cluster)
+        await wait_until(lambda: cluster.replicas[0].get_health().state == "ready")
         assert await cluster.replicas[0].retained_payloads.find_missing_payloads(1) == {}
 
 

@@ -40,6 +40,10 @@ class BlobUnreadableError(BlobMissingError):
     """A local file or a storage node that cannot be read, perhaps temporarily, may hold the blob."""
 
 
+class BlobOnNodesError(BlobUnreadableError):
+    """Every replica answered that it lacks the update, so only unreachable storage nodes may hold it."""
+
+
 class ReplicatedBlobs:
     def __init__(
         self,
@@ -228,6 +232,9 @@ class ReplicatedBlobs:
             await self.check_absent(kind, name)
             raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
         if kind is BlobKind.UPDATE and missing_count >= self._membership.majority_size and self.storage.may_hold(name):
-            raise BlobUnreadableError(f"update {name} may be on storage nodes that {self._member_id} cannot reach")
+            error_type: type[UnavailableError] = BlobUnreadableError
+            if is_destroyed and await asyncio.to_thread(self.directory.is_absent, kind, name):
+                error_type = BlobOnNodesError
+            raise error_type(f"update {name} may be on storage nodes that {self._member_id} cannot reach")
         error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError
         raise error_type(f"no reachable replica holds {kind} blob {name}")

@@ -8,7 +8,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import decode_object
 from volary.store.chain.index import ChainIndex
-from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
+from volary.store.peers.replication import BlobDestroyedError, BlobOnNodesError, ReplicatedBlobs
 
 
 class RetainedPayloads:
@@ -18,7 +18,8 @@ class RetainedPayloads:
         self._blobs = blobs
         self._ids_by_manifest: dict[bytes, list[str]] = {}
         self._missing_ids: set[str] = set()
-        self._destroyed_ids: set[str] = set()
+        self._absent_ids: set[str] = set()
+        """No replica holds them, so the loss of a replica's disk loses none."""
 
     async def find_missing_payloads(self, head_version: int) -> dict[str, int]:
         """Return the version of each payload that this replica lacks and another may hold, by update ID."""
@@ -33,7 +34,7 @@ class RetainedPayloads:
             if update_id not in local_ids and not self._blobs.storage.is_retained(update_id)
         }
         self._missing_ids = set(versions)
-        return {update_id: version for update_id, version in versions.items() if update_id not in self._destroyed_ids}
+        return {update_id: version for update_id, version in versions.items() if update_id not in self._absent_ids}
 
     async def _list_update_ids(self, manifest: bytes) -> list[str]:
         if manifest in self._ids_by_manifest:
@@ -46,4 +47,6 @@ class RetainedPayloads:
     async def repair_payloads(self) -> None:
         """Fetch those that the last call of `find_missing_payloads` found."""
         errors = await self._blobs.fetch_missing(BlobKind.UPDATE, self._missing_ids)
-        self._destroyed_ids = {name for name, error in errors.items() if isinstance(error, BlobDestroyedError)}
+        self._absent_ids = {
+            name for name, error in errors.items() if isinstance(error, BlobDestroyedError | BlobOnNodesError)
+        }
