@@ -12,6 +12,7 @@ from volary.aggregation.rule8.optimizer import (
     FINAL_LEARNING_RATE,
     INITIAL_LEARNING_RATE,
     MAX_MEDIAN_AGE,
+    MAX_ROW_SHARE,
     Schedule,
     compute_learning_rate,
 )
@@ -72,6 +73,29 @@ def test_tensor_that_one_update_changes_is_not_amplified():
     updates[1:, LAYOUT.slices[0]] = 0
     expected_step = RATE * updates[0, LAYOUT.slices[0]] / 20
     assert np.linalg.norm(compute_first_step(updates)["bias"]) == pytest.approx(np.linalg.norm(expected_step), rel=0.03)
+
+
+@pytest.mark.parametrize("update_count", [4, 100])
+def test_row_that_dominates_the_updates_takes_a_bounded_share_of_the_table_step(update_count):
+    """Row 0 has 90% of each update's squared norm, and the updates cancel in all other rows."""
+    layout = Layout([("table", (2500, 4))])
+    updates = np.random.default_rng(0).normal(0, 0.01, (update_count, layout.size)).astype(np.float32)
+    updates[:, :4] = 1.5
+    chain = StepChain(layout, name_trainers(update_count), 1, "unfiltered")
+    delta = chain.commit_updates(dict(enumerate(updates)))
+    step = layout.split(delta * (1 + chain.manifest.lookahead))["table"]
+    expected_norm = 0.5 * compute_learning_rate(0.5, np.zeros(1)) * np.linalg.norm(updates, axis=1).mean()
+    assert np.linalg.norm(step[0]) == pytest.approx(MAX_ROW_SHARE * expected_norm, rel=0.03)
+    assert 0.9 * expected_norm < np.linalg.norm(step) < 1.01 * expected_norm
+
+
+def test_short_table_step_may_lie_in_one_row():
+    layout = Layout([("table", (2500, 4))])
+    update = np.zeros(layout.size, np.float32)
+    update[:4] = 0.02
+    chain = StepChain(layout, name_trainers(4), 1, "unfiltered")
+    step = chain.commit_updates(dict.fromkeys(range(4), update)) * (1 + chain.manifest.lookahead)
+    np.testing.assert_allclose(step, 0.5 * compute_learning_rate(0.5, np.zeros(1)) * update, rtol=0.03)
 
 
 def test_learning_rate_falls_with_time_and_with_the_median_age():

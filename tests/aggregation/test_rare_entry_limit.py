@@ -9,6 +9,8 @@ from volary.codec.layout import BLOCK_SIZE, Layout
 LAYOUT = Layout([("table", (BLOCK_SIZE, 2)), ("weight", (2000,))])
 WIDE_LAYOUT = Layout([("table", (2, BLOCK_SIZE)), ("weight", (2000,))])
 TARGET, ENTRIES_PER_UPDATE = 0, 100
+PEAK = 2**-7
+"""Keeps every row's step below the optimizer's MIN_ROW_LIMIT."""
 
 
 def measure_target_change(update_count, target_values, layout=LAYOUT, rule="default"):
@@ -19,7 +21,7 @@ def measure_target_change(update_count, target_values, layout=LAYOUT, rule="defa
     np.put_along_axis(updates, own_entries, 1, axis=1)
     updates[: len(target_values), TARGET] = target_values
     chain = StepChain(layout, name_trainers(update_count), update_count // 4, rule)
-    change = chain.commit_updates(dict(enumerate(updates)))
+    change = chain.commit_updates(dict(enumerate(PEAK * updates)))
     return change[TARGET] / change[own_entries[-1, 0]]
 
 

@@ -15,7 +15,6 @@ from volary.fraud.training.update import (
     MEAN_STEP_HORIZON,
     PATH_STEP_COUNT,
     RELATIVE_NORM,
-    STALE_ROW_COUNT,
     UpdateBuilder,
 )
 from volary.testbed.synthetic import create_generator
@@ -57,14 +56,15 @@ def test_update_of_short_steps_is_a_multiple_of_their_mean(step_count):
     np.testing.assert_allclose(BASE.dense - model.dense, MAX_LAYER_SCALE * 1e-3, rtol=0.05)
 
 
-@pytest.mark.parametrize(("trainer_count", "expected_weight"), [(1, 40), (12, 10), (120, 1)])
-def test_steps_on_a_superseded_version_count_less_among_more_trainers(trainer_count, expected_weight):
-    """40 steps on the first version have the value 0.001, and 10 on the second -0.002."""
+@pytest.mark.parametrize(("version_count", "expected_weight"), [(0, 32), (1, 16), (3, 4)])
+def test_each_new_version_halves_the_weight_of_the_earlier_steps(version_count, expected_weight):
+    """32 steps have the value 0.001, and 10 after `version_count` new versions -0.002."""
     builder = UpdateBuilder(model := FraudModel(SPECIFICATION), correction_share=1.0)
-    for step_count, value in ((40, 1e-3), (10, -2e-3)):
-        builder.discount_steps(trainer_count)
+    for step_count, value in ((32, 1e-3), (10, -2e-3)):
+        for _ in range(version_count):
+            builder.discount_steps()
         for _ in range(step_count):
-            builder.correct_step(step := np.full_like(model.dense, value), STALE_ROW_COUNT // 120)
+            builder.correct_step(step := np.full_like(model.dense, value), 128)
             model.dense -= step
             builder.add_row_steps(np.array([3]), np.full_like(model.embedding[:1], value), np.ones(1, np.float32))
     builder.release_rows(np.array([3]))

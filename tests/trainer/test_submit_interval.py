@@ -20,7 +20,7 @@ def start_timer(trainer_count, payload_size, min_seconds=5):
     ("trainer_count", "payload_size", "upload_seconds", "expected_seconds", "is_reduced"),
     [
         (100, 24_000, 0.1, 5, False),
-        (1200, 24_000, 0.1, 9.6, False),
+        (1200, 24_000, 0.1, 6, False),
         (5000, 24_000, 0.1, 20, False),
         (10, 330_000, 0.1, 6, False),
         (1200, 1_100_000, 0.1, 10, True),

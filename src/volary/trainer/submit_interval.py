@@ -13,8 +13,8 @@ MIN_INTERVAL_SECONDS = 5.0
 """A version takes about 2 s to commit and reach the trainers. Shorter intervals would also spend `max_staleness`."""
 DESIGN_INTERVAL_SECONDS = 20.0
 """The store is sized for one update per trainer in this time, at any roster size and up to 50M parameters."""
-UPDATES_PER_SECOND = 125
-"""Of all trainers: half of what the store is sized for."""
+UPDATES_PER_SECOND = 200
+"""Of all trainers: 80% of what the store is sized for. The next limit bounds their bytes."""
 TRAINER_BYTES_PER_SECOND = 55_000
 INTERVAL_PER_UPLOAD = 4
 """Trainers that share a link lengthen each other's uploads, and so their own intervals, before they saturate it."""

@@ -6,6 +6,7 @@ falls with the number of banks and with the progress of training, while the step
 """
 
 import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.matrices import round_operand
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
 from volary.aggregation.rule8.filter.rare_entries import bound_rare_entries
+from volary.aggregation.shard import Shard
 from volary.aggregation.spectrum import flatten_spectra
 from volary.codec.layout import FloatArray
 from volary.codec.slicing import is_lookup_table
@@ -26,6 +28,11 @@ AMPLIFICATION_PER_ROOT = 1.5
 MAX_SPECTRAL_AMPLIFICATION = 30.0
 MAX_RESCALING = 64.0
 """Unrelated updates need the square root of their number. More would amplify the rounding errors of a zero mean."""
+MAX_ROW_SHARE = 0.06
+"""Of a lookup table's step norm; each entry has an equal part of it. The few rows that most records read would
+otherwise take most of the norm, and oscillate (journal/table-step.md)."""
+MIN_ROW_LIMIT = 0.12
+"""That share of the reference trainer's full update. A shorter step is stable, and may be all that a pattern gets."""
 
 INITIAL_LEARNING_RATE = 2.5
 FINAL_LEARNING_RATE = 0.1
@@ -74,11 +81,17 @@ def compute_step(
     flatten_spectra(batch.shard, step, inputs.seal.seed, amplification)
     mean_norms = sum_in_order(votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms), axis=0) / total_mass
     max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.
+    tables = {index: shape for index, (_, shape) in enumerate(batch.layout.tensor_shapes) if is_lookup_table(shape)}
+    row_limits = np.maximum(MAX_ROW_SHARE * mean_norms, MIN_ROW_LIMIT)
+    limits = {index: row_limits[index] / math.sqrt(min(shape)) for index, shape in tables.items()}
+    # Clipping for the expected rescaling leaves the norm to the other rows, without a second exchange of norms.
+    _clip_entries(batch.shard, step, limits, 1 / min(math.sqrt(batch.update_count), max_rescaling))
     absolute_sums, squared_norms = batch.shard.sum_by_tensor(_measure_values, step, 2)
     factors = np.minimum(divide_or_zero(mean_norms, np.sqrt(squared_norms)), max_rescaling)
-    factors[[is_lookup_table(shape) for _, shape in batch.layout.tensor_shapes]] *= table_factor
+    factors[list(tables)] *= table_factor
     for tensor, values in batch.shard.list_parts(step):
         values *= np.float32(factors[tensor])
+    _clip_entries(batch.shard, step, limits, table_factor)
     total = sum_in_order(factors * absolute_sums)
     return step, float(divide_or_zero(total * total, sum_in_order(factors * factors * squared_norms)))
 
@@ -98,6 +111,14 @@ def compute_learning_rate(elapsed_rounds: float, ages: Table, schedule: Schedule
     final_rate = FINAL_LEARNING_RATE * schedule.final_rate_factor
     rate = final_rate + (INITIAL_LEARNING_RATE - final_rate) / (1 + elapsed_rounds / schedule.annealing_rounds)
     return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
+
+
+def _clip_entries(shard: Shard, step: FloatArray, limits: Mapping[int, float], factor: float) -> None:
+    """Clip the magnitudes in place to `factor` times `limits`, which are by tensor index."""
+    for tensor, values in shard.list_parts(step):
+        if tensor in limits:
+            limit = np.float32(factor * limits[tensor])
+            np.clip(values, -limit, limit, out=values)
 
 
 def _measure_values(values: FloatArray) -> tuple[float, float]:

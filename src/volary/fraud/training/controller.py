@@ -18,7 +18,7 @@ class UpdateController:
         self._start_step_count = optimizer.step_count
 
     def set_trainer_count(self, trainer_count: int) -> None:
-        """Set the number of trainers that share the weight decay and STALE_ROW_COUNT."""
+        """Set the number of trainers that share the weight decay."""
         self._optimizer.trainer_count = trainer_count
 
     def start_update(self) -> None:
@@ -28,7 +28,7 @@ class UpdateController:
 
     def discount_work(self) -> None:
         """The model has moved to a newer version since the last step."""
-        self._builder.discount_steps(self._optimizer.trainer_count)
+        self._builder.discount_steps()
 
     def finish_update(self) -> None:
         """Complete the local work in the model."""

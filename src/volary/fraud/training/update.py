@@ -30,9 +30,9 @@ updates would then memorize the frauds, and deactivate the units that only other
 MAX_EMBEDDING_SCALE = 30.0
 FULL_ROW_COUNT = 512
 """The mean of fewer records is mostly noise, and gets a shorter update."""
-STALE_ROW_COUNT = 12_000
-"""Of all trainers. Their steps on superseded versions count as at most this many records. Those steps
-lower the noise of a buffer's mean but delay it, and the delay limits the rule's rate (journal/server-rate.md)."""
+SUPERSEDED_STEP_WEIGHT = 0.5
+"""Each new version multiplies the weight of the earlier steps by this. They lower the update's noise but delay it, and
+the delay limits the rule's rate (journal/table-step.md)."""
 
 
 class _RowSums:
@@ -90,14 +90,11 @@ class UpdateBuilder:
         step *= np.float32(factor)
         self._applied_sum += step
 
-    def discount_steps(self, trainer_count: int) -> None:
+    def discount_steps(self) -> None:
         """The recorded steps were computed on a version that a newer one has replaced."""
-        max_weight = STALE_ROW_COUNT / trainer_count * self._step_count / max(self._row_count, 1)
-        if self._step_weight > max_weight:
-            factor = np.float32(max_weight / self._step_weight)
-            self._step_sum *= factor
-            self._row_sums.values *= factor
-            self._step_weight = max_weight
+        self._step_sum *= np.float32(SUPERSEDED_STEP_WEIGHT)
+        self._row_sums.values *= np.float32(SUPERSEDED_STEP_WEIGHT)
+        self._step_weight *= SUPERSEDED_STEP_WEIGHT
 
     def add_row_steps(self, rows: NDArray[np.intp], gradients: Floats, rates: Floats) -> None:
         """Record the step of the distinct embedding `rows`. They change only in `finish_update`."""
