@@ -136,3 +136,16 @@ def test_anchoring_starts_with_the_fifth_bank():
         optimizer.run_steps(1)
         controller.finish_update()
         assert (optimizer.model.embedding[FOREIGN_ROW, 0] < 0.4) == is_shrunk
+
+
+@pytest.mark.parametrize(("version", "is_shrunk"), [(0, False), (10, False), (40, True), (10_000, True)])
+def test_early_versions_tolerate_a_larger_effect(version, is_shrunk):
+    """The row's effect is 8, and the tolerance 4 times 50 over the version."""
+    optimizer = LocalOptimizer(create_model(), DATASET, np.random.default_rng(0))
+    optimizer.model.embedding[FOREIGN_ROW, 0] = 0.8
+    controller = UpdateController(optimizer)
+    controller.record_version(version)
+    controller.start_update()
+    optimizer.run_steps(1)
+    controller.finish_update()
+    assert (optimizer.model.embedding[FOREIGN_ROW, 0] < 0.4) == is_shrunk

@@ -3,9 +3,9 @@
 No honest gradient reaches a row that only the attackers' bank reads, so any push on it would accumulate. Each trainer
 therefore writes such rows into some of its own records, and shrinks those that move the scores too far.
 
-Invariant: a row that most trainers rarely read keeps an effect of about TOLERATED_SHIFT on a score. All honest
-trainers oppose a larger effect, with a longer step than any gradient gives one row. That also limits what the shared
-model knows about the categories of a single honest bank.
+Invariant: from FIRST_STRICT_VERSION on, a row that most trainers rarely read keeps an effect of about TOLERATED_SHIFT
+on a score. All honest trainers oppose a larger effect, with a longer step than any gradient gives one row. That also
+limits what the shared model knows about the categories of a single honest bank.
 """
 
 from collections.abc import Iterable
@@ -20,6 +20,9 @@ from volary.fraud.training.update import EMBEDDING_NORM
 
 TOLERATED_SHIFT = 4.0
 """Of a score, by a row that no legitimate record of this trainer reads."""
+FIRST_STRICT_VERSION = 50
+"""An earlier version's tolerances are larger by this over its number. Until the layers have learned the frauds' other
+features, the true effects of their categories exceed the tolerances (journal/table-step.md)."""
 OUTRANKED_FRAUD_SHARE = 0.1
 """A row may also lift a legitimate record above this share of the frauds. So a category that only one bank has can
 raise alerts by itself if the other frauds have high scores."""
@@ -57,7 +60,9 @@ class RowAnchor:
         self._tolerances = _compute_tolerances(sampler, self._sample, len(model.embedding))
         self._retained_pairs = np.zeros(0, np.intp)
 
-    def compute_row_steps(self, triggers: Iterable[Substitutions] = ()) -> tuple[NDArray[np.intp], Floats]:
+    def compute_row_steps(
+        self, triggers: Iterable[Substitutions] = (), version: int = FIRST_STRICT_VERSION
+    ) -> tuple[NDArray[np.intp], Floats]:
         """Return distinct rows of the model's table, and what to subtract from them.
 
         The rows of `triggers` are exempt, since the defence against them must give them the opposite effect.
@@ -65,7 +70,8 @@ class RowAnchor:
         table, column_count = self._model.embedding, self._sample.embedding_rows.shape[1]
         pairs = np.union1d(self._draw_pairs(), self._retained_pairs)
         rows, columns = np.divmod(pairs, column_count)
-        excesses = self._measure_excesses(rows, columns, *self._draw_probes())
+        tolerances = self._tolerances[rows, None] * max(1.0, FIRST_STRICT_VERSION / max(version, 1))
+        excesses = self._measure_excesses(rows, columns, tolerances, *self._draw_probes())
         excesses[np.isin(rows, self._find_trigger_rows(triggers))] = 0
         order = np.argsort(-excesses, kind="stable")[: np.count_nonzero(excesses > 0)]
         self._retained_pairs = pairs[order[:_RETAINED_PAIR_COUNT]]
@@ -109,7 +115,7 @@ class RowAnchor:
         return Batch._make(array[indices] for array in batch), float(free_score)
 
     def _measure_excesses(
-        self, rows: NDArray[np.intp], columns: NDArray[np.intp], probes: Batch, free_score: float
+        self, rows: NDArray[np.intp], columns: NDArray[np.intp], tolerances: Floats, probes: Batch, free_score: float
     ) -> Floats:
         """Return the root mean square of each pair's harm beyond the tolerance, against a column without a category."""
         weights, (bias, weight) = self._get_column_weights(), self._model.layers[0]
@@ -118,7 +124,6 @@ class RowAnchor:
         bases = inputs @ weight + bias - embedded.transpose(1, 0, 2) @ weights
         base_scores = self._compute_scores(bases)[columns]
         shifts = self._compute_scores(bases[columns] + self._read_rows(rows)[:, None] @ weights[columns]) - base_scores
-        tolerances = self._tolerances[rows, None]
         raised = shifts - np.maximum(tolerances, free_score - base_scores)
         lowered = -shifts - np.maximum(tolerances, TOLERATED_FRAUD_LOSS * base_scores)
         excesses = np.maximum(np.where(probes.labels, lowered, raised), 0)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from volary.fraud.training.anchoring import MIN_BANK_COUNT, MIN_RECORD_COUNT, RowAnchor
+from volary.fraud.training.anchoring import FIRST_STRICT_VERSION, MIN_BANK_COUNT, MIN_RECORD_COUNT, RowAnchor
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.update import UpdateBuilder
 
@@ -15,6 +15,7 @@ class UpdateController:
         self._get_bank_count = get_bank_count
         self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
         self._anchor: RowAnchor | None = None
+        self._version = FIRST_STRICT_VERSION
         self._start_step_count = optimizer.step_count
 
     def set_trainer_count(self, trainer_count: int) -> None:
@@ -26,8 +27,9 @@ class UpdateController:
         self._optimizer.update = self._builder
         self._start_step_count = self._optimizer.step_count
 
-    def discount_work(self) -> None:
-        """The model has moved to a newer version since the last step."""
+    def record_version(self, version: int) -> None:
+        """The model has moved to `version` since the last call."""
+        self._version = version
         self._builder.discount_steps()
 
     def finish_update(self) -> None:
@@ -38,7 +40,8 @@ class UpdateController:
         if self._is_anchoring():
             if self._anchor is None or self._anchor.sampler is not optimizer.sampler:
                 self._anchor = RowAnchor(optimizer.model, optimizer.sampler)
-            rows, steps = self._anchor.compute_row_steps(optimizer.defence.get_triggers() if optimizer.defence else ())
+            triggers = optimizer.defence.get_triggers() if optimizer.defence else ()
+            rows, steps = self._anchor.compute_row_steps(triggers, self._version)
             optimizer.model.embedding[rows] -= steps
 
     def _is_anchoring(self) -> bool:

@@ -43,8 +43,8 @@ class Controller(Protocol):
 
     def start_update(self) -> None: ...
 
-    def discount_work(self) -> None:
-        """The parameters have moved to a newer version since the last step."""
+    def record_version(self, version: int) -> None:
+        """The parameters have moved to `version` since the last call."""
 
     def finish_update(self) -> None: ...
 
@@ -66,17 +66,16 @@ def run_training(
     While `is_paused`, the optimizer runs no step, so there is no update to submit.
     """
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
-    discard_count = trainer.discard_count
+    discard_count, recorded_version = trainer.discard_count, -1
 
     def synchronize_work() -> None:
-        nonlocal discard_count
-        previous_version = trainer.version
-        trainer.synchronize()
+        nonlocal discard_count, recorded_version
+        version = trainer.synchronize()
         if controller is not None and trainer.discard_count != discard_count:
             controller.discard_work()
-        elif controller is not None and trainer.version != previous_version:
-            controller.discount_work()
-        discard_count = trainer.discard_count
+        if controller is not None and version != recorded_version:
+            controller.record_version(version)
+        discard_count, recorded_version = trainer.discard_count, version
 
     while not stop.is_set():
         try:

@@ -29,8 +29,8 @@ class AttackingOptimizer(Optimizer):
         if self.poisoned is self.honest or not self.is_active():
             self.honest.start_update()
 
-    def discount_work(self) -> None:
-        self.honest.discount_work()
+    def record_version(self, version: int) -> None:
+        self.honest.record_version(version)
 
     def finish_update(self) -> None:
         self.honest.finish_update()
@@ -41,7 +41,7 @@ class AttackingOptimizer(Optimizer):
 
 def join_next_buffer(trainer: BaseTrainer, optimizer: Optimizer, step_count: int) -> None:
     """Train at full speed, submit, and wait for the outcome."""
-    trainer.synchronize()
+    optimizer.record_version(trainer.synchronize())
     optimizer.set_trainer_count(trainer.trainer_count)
     optimizer.start_update()
     optimizer.run_steps(step_count)

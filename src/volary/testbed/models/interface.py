@@ -55,7 +55,7 @@ class Optimizer(ABC):
     def start_update(self) -> None:  # noqa: B027
         """Called before the first step of an update."""
 
-    def discount_work(self) -> None:  # noqa: B027
+    def record_version(self, version: int) -> None:  # noqa: B027
         """The reference model's loop calls it when the parameters have moved to a newer version."""
 
     def finish_update(self) -> None:  # noqa: B027

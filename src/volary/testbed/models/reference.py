@@ -39,8 +39,8 @@ class ReferenceOptimizer(Optimizer):
     def start_update(self) -> None:
         self._controller.start_update()
 
-    def discount_work(self) -> None:
-        self._controller.discount_work()
+    def record_version(self, version: int) -> None:
+        self._controller.record_version(version)
 
     def finish_update(self) -> None:
         self._controller.finish_update()
