@@ -1,0 +1,84 @@
+# The oscillating table, and the slower start of rule version 8
+
+## Problem
+
+With 1,200 real trainers, AUPRC [oscillated](full-size-runs.md#findings) with a period of 8 versions. With 60 on easy data, 80% of central came
+[1.4 times later](baseline.md#after-the-changes-of-the-filter-and-the-schedule) than under release 0.7.0.
+
+Figures are seconds to hold 80%, from single runs of the simulator on tuning seeds, with its delays set to those of the real runs:
+
+| Name | Trainers, data | Interval | Transfer; step | Steps a second |
+|---|---|---|---|---|
+| Easy | 60, `clusters`, 1M parameters, 6 sign flippers | 2 to 3 s | 0.12 s; 0.25 s | 13 |
+| Delayed | 100, `payments` stream | 9.6 s | 1.2 s; 3 s | 5 |
+| Medium | 100, `payments` stream | 5 s | 0.5 s; 1 s | 1.28 |
+
+Easy reproduced both faults: 17.4 and 20.4 s on seeds 930 and 931, against 9.1 and 14.6 s for release 0.7.0, and falls of up to 12 points.
+
+## The cause of the oscillation
+
+**Wrong guess:** momentum. The rule has none. The cosine of each tensor's step with that of three versions earlier was -0.4 to -0.7 for the table, and positive for the layers.
+Three rows, of categories that most records have, took most of the table's norm. The longest moved by 0.6 to 1.7 per version, and a row's norm is at most 1.
+Nothing damped them: the spectrum of a table is not flattened, and its rows take no local steps. A step of fixed length with a delay of two versions has a period of eight.
+
+| Without the discount of superseded steps | Easy, seeds 930 / 931 | Largest fall | Delayed, 930 | Medium, 930 |
+|---|---|---|---|---|
+| No change | 14.1 / 15.3 | 12.6 | 159 | 92 |
+| The table's rate times 0.4 | 14.2 | 0.0 | | |
+| Trainers lower the rate of frequent rows further | 12.9 / 17.6 | 2.2 | | |
+| A rate of 1.7 instead of 2.5 | 15.1 / 17.1 | 4.1 | | |
+| Rows limited to 15% of the norm | 11.7 / 14.3 | 1.6 | | |
+| To 12%, and the other rows get the rest | 11.6 / 13.1 | 1.1 | 132 | 75 |
+| **To 6%, likewise** | 10.5 / 12.9 | 0.3 | 122 | 71 |
+
+A row can span slices, so the rule limits entries, which measured the same. It clips once before the exchange of norms, at the limit over the square root of the buffer size, and once after it.
+That needs no further exchange. Factors of 0.4 and 2.5 on the first limit, and a share of 3%, gained nothing. On `issuers` with 100 trainers, 80% came after 168 s instead of 194 s, and 24 trainers were unchanged.
+
+**The first form was only relative,** and failed a test: once the model fits, the table's updates are short, and one bank's pattern needs all of that length for one row. Its balanced accuracy was 0.94 instead of 1.00.
+An oscillation needs a long step, so the limit is now at least 0.12. A floor from the updates' entry counts was too high, since a reference update has only about 900 table entries.
+
+## The discount of superseded steps
+
+The [earlier form](server-rate.md#steps-on-superseded-versions) left almost only the last version's steps. All rows have the table's limit.
+
+| Weight of the earlier steps at a new version | Easy, 930 / 931 | Easy: share of central at 15 s | Sign flippers' weight | Delayed, 930 / 931 |
+|---|---|---|---|---|
+| 1 | 10.5 / 12.9 | 86% | 0.25 | 122 / 125 |
+| At most 12,000 records of all trainers, with a limit of 12% to 15% | 16.4 / 20.0 | 78% | 0.44 | 111 |
+| **0.5** | 12.3 / 12.6 | 81% | 0.34 | 104 / 101 |
+| 0.1, and the local offset times 0.5 | 9.5 / 15.3 | 81% | 0.39 | 101 / 98 |
+| 0.1, and the local offset times 0.1 | 10.6 | 86% | 0.38 | 116 |
+| None, but step k of an update has the weight k; k squared | 12.3 / 15.3; 15.6 / 17.5 | 81%; 77% | 0.21; 0.18 | 126 / 105; 131 / 110 |
+
+With 1,200 trainers and sign flippers, 0.5 and 0.25 both gave 82 s, and 1 gave over 100 s.
+
+**Wrong guess:** that the discount costs precision. It costs nothing on Easy if the trainer's local offset is discounted too. The early steps of an update hold its correction of the sharply curved directions.
+Without them, an offset that stays hides that correction, and only the mean step of the last four rounds is left, which lags. A half keeps enough of them. It is a compromise: no form was best in both settings.
+
+## Anchoring in the first versions
+
+With both changes, real processes still needed 17.7 s on average, against 13.0 s (six seeds). AUPRC stalled just below the target from 12 to 20 s, and did not with [anchoring](anchoring.md) off.
+A third of the frauds of `clusters` are at a few merchants, and early versions have little else to go by. So the tolerance is now larger before version 50, by 50 over the version's number.
+On Easy, seeds 9803 and 9804, that gave 10.4 and 14.2 s instead of 16.2 and 17.0 s, as with no anchoring. Medium does not change.
+It gives attackers more room in those versions. It does not lower anchoring's cost afterwards, which is 2 to 3 points on `clusters`.
+
+## The submit interval
+
+At full size, honest updates had 32 KB and the links were idle, but the limit of 125 updates a second set an interval of 9.6 s. Delayed with a step of 1.6 s needed 97 and 88 s at that interval, and 67 and 60 s at 5 s.
+The limit is now 200 a second, or 6 s for 1,200 trainers. The store is sized for 250, and the limit on bytes is unchanged.
+
+## No gain
+
+| Change | Easy | Delayed or Medium |
+|---|---|---|
+| Momentum of 0.85, added to a rate of 1.7 | +1.0 s | +10 s |
+| Adding the difference from the previous step | +2.7 s | -5 s |
+| The output layer's rate times 0.4, whose steps also alternate | +0.2 s | +4 s |
+| A rate of 3.2 | Falls by 8 points | -5 and +6 s |
+| Half the average; an average of at least two rounds | Falls by 6 points; no change | No change |
+| The mean step's horizon times 2 | -0.5 s | +7 s |
+| Twice the local rate | +1 s, and sign flippers keep 0.45 | +4 s |
+| Twice the flattening | -0.1 s | |
+| Twice the rate in the first round, and 1 after two | -0.7 s with more flattening | -4 and 0 s |
+
+The last is a small gain. It is not shipped, because it would also double the first steps on a successor's trained model.
