@@ -85,17 +85,21 @@ def test_row_that_dominates_the_updates_takes_a_bounded_share_of_the_table_step(
     delta = chain.commit_updates(dict(enumerate(updates)))
     step = layout.split(delta * (1 + chain.manifest.lookahead))["table"]
     expected_norm = 0.5 * compute_learning_rate(0.5, np.zeros(1)) * np.linalg.norm(updates, axis=1).mean()
-    assert np.linalg.norm(step[0]) == pytest.approx(MAX_ROW_SHARE * expected_norm, rel=0.03)
+    assert np.linalg.norm(step[0]) == pytest.approx(MAX_ROW_SHARE * (1 + 0.5 / 15) ** 2 * expected_norm, rel=0.03)
     assert 0.9 * expected_norm < np.linalg.norm(step) < 1.01 * expected_norm
 
 
-def test_short_table_step_may_lie_in_one_row():
+@pytest.mark.parametrize(("value", "version_count"), [(0.02, 1), (1.0, 120)], ids=["short", "late"])
+def test_short_or_late_table_step_may_lie_in_one_row(value, version_count):
     layout = Layout([("table", (2500, 4))])
     update = np.zeros(layout.size, np.float32)
-    update[:4] = 0.02
-    chain = StepChain(layout, name_trainers(4), 1, "unfiltered")
-    step = chain.commit_updates(dict.fromkeys(range(4), update)) * (1 + chain.manifest.lookahead)
-    np.testing.assert_allclose(step, 0.5 * compute_learning_rate(0.5, np.zeros(1)) * update, rtol=0.03)
+    update[:4] = value
+    chain, iterates = StepChain(layout, name_trainers(4), 1, "unfiltered"), [0]
+    for _ in range(version_count):
+        change = chain.commit_updates(dict.fromkeys(range(4), update))
+        iterates.append(chain.model + chain.manifest.lookahead * change)
+    expected_step = 0.5 * compute_learning_rate(version_count / 2, np.zeros(1)) * update
+    np.testing.assert_allclose(iterates[-1] - iterates[-2], expected_step, rtol=0.05)
 
 
 def test_learning_rate_falls_with_time_and_with_the_median_age():

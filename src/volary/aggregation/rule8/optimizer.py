@@ -29,7 +29,7 @@ MAX_SPECTRAL_AMPLIFICATION = 30.0
 MAX_RESCALING = 64.0
 """Unrelated updates need the square root of their number. More would amplify the rounding errors of a zero mean."""
 MAX_ROW_SHARE = 0.06
-"""Of a lookup table's step norm; each entry has an equal part of it. The few rows that most records read would
+"""Of a lookup table's first step; each entry has an equal part of it. The few rows that most records read would
 otherwise take most of the norm, and oscillate (journal/table-step.md)."""
 MIN_ROW_LIMIT = 0.12
 """That share of the reference trainer's full update. A shorter step is stable, and may be all that a pattern gets."""
@@ -65,7 +65,7 @@ SHORTEST_SCHEDULE = Schedule(MIN_ANNEALING_ROUNDS, 1.0)
 
 
 def compute_step(
-    inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table, table_factor: float
+    inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table, table_factor: float, elapsed_rounds: float
 ) -> tuple[FloatArray, float]:
     """Return the shard's values of the step, and the whole step's effective number of entries.
 
@@ -82,7 +82,7 @@ def compute_step(
     mean_norms = sum_in_order(votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms), axis=0) / total_mass
     max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.
     tables = {index: shape for index, (_, shape) in enumerate(batch.layout.tensor_shapes) if is_lookup_table(shape)}
-    row_limits = np.maximum(MAX_ROW_SHARE * mean_norms, MIN_ROW_LIMIT)
+    row_limits = _compute_row_limits(mean_norms, elapsed_rounds)
     limits = {index: row_limits[index] / math.sqrt(min(shape)) for index, shape in tables.items()}
     # Clipping for the expected rescaling leaves the norm to the other rows, without a second exchange of norms.
     _clip_entries(batch.shard, step, limits, 1 / min(math.sqrt(batch.update_count), max_rescaling))
@@ -111,6 +111,12 @@ def compute_learning_rate(elapsed_rounds: float, ages: Table, schedule: Schedule
     final_rate = FINAL_LEARNING_RATE * schedule.final_rate_factor
     rate = final_rate + (INITIAL_LEARNING_RATE - final_rate) / (1 + elapsed_rounds / schedule.annealing_rounds)
     return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
+
+
+def _compute_row_limits(norms: Table, elapsed_rounds: float) -> Table:
+    """The limits rise as the tables' rate falls. Lasting ones would favour rare rows, which one bank can steer."""
+    growth = 1 + elapsed_rounds / MIN_ANNEALING_ROUNDS
+    return np.maximum(MAX_ROW_SHARE * norms, MIN_ROW_LIMIT) * (growth * growth)
 
 
 def _clip_entries(shard: Shard, step: FloatArray, limits: Mapping[int, float], factor: float) -> None:

@@ -35,7 +35,9 @@ class NormalizedRule(SlicedRule):
 
         rate = compute_learning_rate(filtered.elapsed_rounds, ages, compute_schedule(inputs))
         table_rate = compute_learning_rate(filtered.elapsed_rounds, ages)
-        change, entry_count = compute_step(inputs, filtered.bounds, votes, masses, table_rate / rate)
+        change, entry_count = compute_step(
+            inputs, filtered.bounds, votes, masses, table_rate / rate, filtered.elapsed_rounds
+        )
         averaged_rounds = min(AVERAGED_SHARE * filtered.elapsed_rounds, MAX_AVERAGED_ROUNDS)
         lookahead = compute_coverage(entry_count, byte_budget) * averaged_rounds / round_share
         average_step(inputs, change, rate * round_share, lookahead)
