@@ -102,5 +102,16 @@ that ran nothing else. The table has every run, in order, and there was no warm-
 - Slow banks' recall is higher on every seed. Acknowledgement p99 is 0.18 to 0.36 s, against 0.65 to 1.28 s.
 - The last column sums over all cores. Other tenants of the host do not explain the loss: the slowest run had no wait.
 - Each release trains its own central baseline, and the two differ by up to 0.016 at the same seed. The cause was not examined.
-- The cause of the loss was not isolated. Since 3f1f5db, the filter, the rate schedule and the discount of steps on superseded versions have changed.
+- Since 3f1f5db, the filter, the rate schedule and the discount of steps on superseded versions have changed.
   The runs at 3f1f5db had other seeds, and the scenario's default duration is 120 s, so their final AUPRC does not compare with this table's.
+
+A bisection with real processes gave these means. [The table's step](table-step.md) has the causes and their removal.
+
+| Source | Holds 80% | Final AUPRC |
+|---|---|---|
+| All changes | 21.9 s | 0.756 |
+| Without the discount of superseded steps | 19.1 s | 0.768 |
+| With the previous filter | 20.8 s | 0.755 |
+| With both of those | 18.1 s | 0.769 |
+| b680ace6 | 18.6 s | 0.773 |
+| Without anchoring | 22.4 s | 0.783 |

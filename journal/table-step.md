@@ -37,6 +37,19 @@ That needs no further exchange. Factors of 0.4 and 2.5 on the first limit, and a
 **The first form was only relative,** and failed a test: once the model fits, the table's updates are short, and one bank's pattern needs all of that length for one row. Its balanced accuracy was 0.94 instead of 1.00.
 An oscillation needs a long step, so the limit is now at least 0.12. A floor from the updates' entry counts was too high, since a reference update has only about 900 table entries.
 
+**The second form lasted for ever,** and failed two attack tests together with the filter's later changes. The norm that the frequent rows lose goes to rare ones, which one bank can steer.
+AUPRC after 400 s when the largest bank of 12 attacks (seed 910), and seconds to 80% under that filter:
+
+| Limit | Attackers removed | `orthogonal_flip` | `false_positives` (balanced accuracy) | Easy, 9803 / 9804 | Delayed, 930 |
+|---|---|---|---|---|---|
+| None | 46.2 | 48.6 | 45.0 (77.3) | | |
+| Constant | 45.1 | 35.6 | 40.2 (73.6) | | 102 |
+| Constant, and the other rows get nothing | 44.9 | 46.5 | 44.3 (77.9) | 11.6 / 14.7 | 111 |
+| Over the tables' rate | 45.5 | 44.2 | 42.7 (76.6) | | |
+| **Over its square** | 45.7 | 46.7 | 44.3 (79.1) | 9.8 / 12.5 | 107 |
+
+The rule has (1 + rounds / 15)², which is nearly the last. After about 45 rounds it limits nothing. The other tables of this entry have the constant limit.
+
 ## The discount of superseded steps
 
 The [earlier form](server-rate.md#steps-on-superseded-versions) left almost only the last version's steps. All rows have the table's limit.
@@ -66,6 +79,28 @@ It gives attackers more room in those versions. It does not lower anchoring's co
 
 At full size, honest updates had 32 KB and the links were idle, but the limit of 125 updates a second set an interval of 9.6 s. Delayed with a step of 1.6 s needed 97 and 88 s at that interval, and 67 and 60 s at 5 s.
 The limit is now 200 a second, or 6 s for 1,200 trainers. The store is sized for 250, and the limit on bytes is unchanged.
+
+## Real processes
+
+`benchmarks/time_to_target.py` for 60 s, two runs at a time on 16 idle cores each, releases in turn. These runs have the constant limit and the earlier filter.
+
+| Seed | 9800 | 9801 | 9802 | 9803 | 9804 | 9805 | Mean |
+|---|---|---|---|---|---|---|---|
+| Release 0.7.0, first series (45 s) | 13.7 | 10.9 | 16.1 | 9.8 | 15.8 | 11.9 | 13.0 |
+| The limit and the new discount, same series | 18.2 | 15.0 | 14.6 | 18.6 | 25.7 | 14.1 | 17.7 |
+| Release 0.7.0, second series | 16.3 | 13.9 | 14.2 | 11.7 | 16.3 | 17.0 | 14.9 |
+| With relaxed anchoring too, same series | 15.6 | 13.2 | 14.9 | 14.9 | 15.7 | 12.2 | 14.4 |
+
+At one absolute AUPRC of 0.64, the second series has means of 15.2 s for 0.7.0 and 14.5 s. Its largest fall after the target is 0.9 points, against 8.8.
+Start-up and CPU time are not the gap: version 1 came after 3.5 to 3.9 s against 3.3 to 4.4 s, and the trainers used 83 to 92 CPU seconds against 82 to 88.
+
+With 1,200 real trainers and sign flippers, the three changes and the filter's lowered the time from 197 s to 56 s ([the runs](where-the-time-goes.md)).
+
+## What stands in the way
+
+- **The first versions.** Version 1 has an AUPRC of 0.12 to 0.25, against 0.27 to 0.41 under 0.7.0, whose update is a sum of 32 steps. The curves meet after about eight versions.
+- **Anchoring** leaves `clusters` up to 3 points below 0.7.0 after a minute. It is the price of a bound on one bank's rows.
+- **Sequential versions.** 80% takes 11 to 14 on Easy and 25 to 30 on `payments`, and no constant below lowered that. The submit interval sets their duration, and the store's 250 updates a second bound that.
 
 ## No gain
 
