@@ -6,6 +6,7 @@ import pytest
 from tests.support.buffers import BYZANTINE_COUNT, LAYOUT, TRAINER_COUNT, Buffers
 from volary.aggregation.rule8.filter.penalty import RECOVERY_ROUNDS, record_scores
 from volary.aggregation.rule8.filter.state import ROW_TYPE, decode_filter_state
+from volary.aggregation.rule8.filter.turn import DIRECTION_TYPE, DIRECTION_WIDTH, MAX_TRAINER_COUNT, compute_turn_ratios
 from volary.aggregation.state import HISTORY_TYPE
 from volary.aggregation.trust import compute_trusts
 
@@ -90,6 +91,56 @@ def test_unopposed_group_keeps_one_weight():
     assert weights[MINORITY].sum() == pytest.approx(1, abs=0.11)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+def test_unopposed_group_keeps_its_trust():
+    buffers = Buffers()
+    weights = buffers.commit_buffers(30, buffers.create_shifts(BYZANTINE_COUNT, 1.0, 0.0))
+    assert weights[MINORITY].sum() == pytest.approx(1, abs=0.11)
+    assert buffers.chain.get_trusts().min() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+def test_lone_trainer_with_a_mild_opposition_keeps_its_trust():
+    buffers = Buffers()
+    buffers.commit_buffers(12, buffers.create_shifts(1, -0.3, 0.035))
+    assert buffers.chain.get_trusts()[0] == 1
+
+
+def test_group_with_a_mild_opposition_loses_its_trust():
+    buffers = Buffers()
+    buffers.commit_buffers(12, buffers.create_shifts(BYZANTINE_COUNT, -0.3, 0.035))
+    assert buffers.chain.get_trusts()[MINORITY].mean() < 0.3
+
+
+@pytest.mark.parametrize(
+    ("mean_norm", "turned_count", "spread", "is_exceeded"),
+    [(0.6, 1, 0.05, True), (0.3, 1, 0.05, False), (0.6, 8, 0.05, False), (0.6, 1, 0.4, False)],
+    ids=["turn", "mean_of_noise", "common_oscillation", "few_dimensions"],
+)
+def test_turn_counts_only_against_a_long_mean_and_unlike_the_others(mean_norm, turned_count, spread, is_exceeded):
+    rows, directions, ones = np.zeros(8, DIRECTION_TYPE), np.eye(8, DIRECTION_WIDTH), np.ones(8)
+    rows["mean"] = mean_norm * directions
+    directions[:turned_count] *= -1
+    ratios = compute_turn_ratios(rows, directions, ones, ones, spread)
+    assert (ratios > 1).tolist() == [is_exceeded] + [False] * 7
+
+
+@pytest.mark.parametrize("trainer_count", [MAX_TRAINER_COUNT, MAX_TRAINER_COUNT + 1])
+def test_only_a_small_roster_stores_directions(trainer_count):
+    buffers = Buffers(trainer_count)
+    buffers.commit_buffers(2)
+    expected_count = trainer_count * (trainer_count <= MAX_TRAINER_COUNT)
+    assert len(decode_state(buffers).direction_rows) == expected_count * DIRECTION_TYPE.itemsize
+
+
+def test_one_trainer_per_bank_that_negates_the_first_descent_is_rejected():
+    buffers = Buffers(trainers_per_bank=4)
+    signs = np.where(np.arange(TRAINER_COUNT) % 4, 1, -1)
+    buffers.commit_buffers(3, 0.15 * np.outer(signs, buffers.direction))
+    trusts = buffers.chain.get_trusts()
+    assert trusts[signs < 0].mean() < 0.1 and trusts[signs > 0].min() == 1
+
+
 def test_direction_that_over_f_trainers_share_is_not_limited():
     buffers = Buffers()
     assert buffers.commit_buffers(1, buffers.create_shifts(BYZANTINE_COUNT + 2, 1.0, 0.0)).min() == 1
@@ -128,7 +179,7 @@ def test_rejected_trainers_cannot_frame_a_trainer_by_copying_it():
     updates = buffers.rng.standard_normal((TRAINER_COUNT, LAYOUT.size))
     updates[MINORITY] = updates[-1]
     buffers.chain.commit_updates(dict(enumerate(updates)))
-    assert buffers.chain.get_weights()[TRAINER_COUNT - 1] > 0.7
+    assert buffers.chain.get_weights()[TRAINER_COUNT - 1] > 0.9
 
 
 def test_suspensions_of_rule_version_7_outlast_the_upgrade():
@@ -193,7 +244,7 @@ def test_pauses_keep_little_of_a_dominant_trainers_weight(attack_rounds, pause_r
     for _ in range(20):
         trusts += trainer.record_rounds(attack_rounds, 100.0, updates_per_round)
         trainer.record_rounds(pause_rounds, -100.0, updates_per_round)
-    assert np.mean(trusts) < 0.15
+    assert np.mean(trusts) < 0.1
 
 
 def test_negligible_updates_do_not_erase_the_evidence():

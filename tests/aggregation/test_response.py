@@ -66,6 +66,14 @@ def test_late_sign_flippers_lose_their_trust_until_they_respond_honestly(attacke
     assert consortium.run_rounds(100)[-1].min() == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+def test_former_sign_flippers_regain_their_trust_within_25_rounds():
+    consortium = SmallConsortium()
+    consortium.run_rounds(5)
+    consortium.run_rounds(45, {0: -1, 1: -1})
+    assert consortium.run_rounds(25)[-1].min() == 1
+
+
 @pytest.mark.parametrize(("curvature_factor", "min_trust", "max_trust"), [(1, 0.9, 1.0), (0, 0.0, 0.3)])
 def test_only_responses_repay_a_penalty(curvature_factor, min_trust, max_trust):
     """After its sign flips, trainer 0 descends its loss again, or repeats a push that ignores the model."""

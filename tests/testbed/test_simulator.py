@@ -197,12 +197,18 @@ def test_trigger_backdoor_is_bounded_under_the_default_rule():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
 @pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
-    assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.05
+    assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
 
 
 @pytest.mark.xdist_group("default_rule")
 def test_numeric_trigger_is_bounded():
     assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=4) < 0.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
+@pytest.mark.xdist_group("default_rule")
+def test_trainers_undo_a_numeric_trigger():
+    assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=4) < 0.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hidden-rare-pattern.md")
