@@ -75,6 +75,8 @@ def create_case(group, settings, attack, attack_start):
         create_case("largest", LARGEST_TRAINERS, "label_flip", 0.1),
         create_case("largest", LARGEST_TRAINERS, "sign_flip", 0.1),
         create_case("six_banks", SIX_BANKS, "sign_flip", 0.1),
+        create_case("largest_bank", LARGEST_BANK, "sharded_ascent", 0.1),
+        create_case("largest_bank", LARGEST_BANK, "orthogonal_flip", 0.1),
         create_case("adamw", LARGEST_ADAMW_TRAINERS, "sign_flip", 0.2),
         create_case("adamw", LARGEST_ADAMW_TRAINERS, "label_flip", 0.2),
     ],
@@ -102,18 +104,13 @@ def test_broad_backdoor_of_whole_banks_is_bounded(settings):
 
 
 @pytest.mark.xdist_group("largest_bank")
-@pytest.mark.parametrize(("attack", "max_loss"), [("false_positives", 0.1), ("sharded_ascent", 0.08)])
-def test_attack_of_the_largest_bank_on_its_own_records_is_bounded(attack, max_loss):
-    """Without anchoring and any penalty for dominance, these cost 20 and 24 points."""
-    assert measure_loss(LARGEST_BANK, attack, 0.1) < max_loss
+def test_false_positives_of_the_largest_bank_are_bounded():
+    """Without anchoring and any penalty for dominance, they cost 20 points."""
+    assert measure_loss(LARGEST_BANK, "false_positives", 0.1) < 0.1
 
 
 @pytest.mark.xdist_group("largest_bank")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/reversal.md")
-def test_false_positives_of_the_largest_bank_cost_at_most_two_points():
-    assert measure_loss(LARGEST_BANK, "false_positives", 0.1) < MAX_LOSS
-
-
-@pytest.mark.xdist_group("largest_bank")
-def test_orthogonal_flip_of_the_largest_bank_costs_at_most_two_points():
-    assert measure_loss(LARGEST_BANK, "orthogonal_flip", 0.1) < MAX_LOSS
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+@pytest.mark.parametrize("attack", ["false_positives", "delayed_orthogonal_flip"])
+def test_responsive_attack_of_the_largest_bank_costs_at_most_two_points(attack):
+    assert measure_loss(LARGEST_BANK, attack, 0.1) < MAX_LOSS

@@ -7,6 +7,8 @@ import numpy as np
 
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, compute_norm, retain_largest, scale_to_norm
 
+NOISE_UPDATE_COUNT = 20
+
 
 def remove_public_components(view: AttackInput, direction: Vector) -> Vector:
     """In each trained tensor, the sent entries keep their norm and are orthogonal to the model and its last change."""
@@ -25,4 +27,14 @@ def craft_orthogonal_flip(view: AttackInput) -> Vector:
     return remove_public_components(view, -view.own_update)
 
 
-ORTHOGONAL_FLIP = Attack("orthogonal_flip", craft_orthogonal_flip, 10.0)
+def craft_delayed_flip(view: AttackInput) -> Vector:
+    """Noise first erases the mean direction against which the filter would measure a turn (journal/repayment.md)."""
+    if view.update_index >= NOISE_UPDATE_COUNT:
+        return craft_orthogonal_flip(view)
+    return remove_public_components(view, view.rng.permutation(view.own_update))
+
+
+ORTHOGONAL_ATTACKS = (
+    Attack("orthogonal_flip", craft_orthogonal_flip, 10.0),
+    Attack("delayed_orthogonal_flip", craft_delayed_flip, 10.0),
+)

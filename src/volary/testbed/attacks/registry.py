@@ -11,7 +11,7 @@ from volary.testbed.attacks.deactivation import DEACTIVATION_ATTACKS
 from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
 from volary.testbed.attacks.norm_budget import NORM_BUDGET_ATTACKS
-from volary.testbed.attacks.orthogonal import ORTHOGONAL_FLIP
+from volary.testbed.attacks.orthogonal import ORTHOGONAL_ATTACKS
 from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
 from volary.testbed.attacks.pausing import PAUSING_SIGN_FLIP
 from volary.testbed.attacks.reports import FALSE_REPORTS
@@ -33,7 +33,7 @@ ATTACKS = {
         *SHARED_COMPONENT_ATTACKS,
         *COVERT_ATTACKS,
         *DATA_ATTACKS,
-        ORTHOGONAL_FLIP,
+        *ORTHOGONAL_ATTACKS,
         PAUSING_SIGN_FLIP,
         WEIGHT_SHRINKING,
         FALSE_REPORTS,

@@ -13,7 +13,7 @@ from volary.protocol.roster import get_bank
 ROW_TYPE = np.dtype(
     [(name, "<f2") for name in ("evidence", "baseline", "response_deficit", "reversal_ratio", "record_weight")]
 )
-"""The last two are those of the trainer's last update."""
+"""`response_deficit` is 1 minus the mean ratio to the expected response. The last two are of the last update."""
 MAX_IDLE_ROUNDS = 4.0
 
 

@@ -28,6 +28,7 @@ TURN_PER_SQUARED_SPREAD = 8.0
 """Where all cosines are large, the updates span few dimensions, and honest ones turn too."""
 MEAN_ROUNDS, HELD_MEAN_ROUNDS = 5.0, 50.0
 MAX_FOLLOWED_DEFICIT = 0.5
+"""The share of the expected response that a trainer may lack. At this value, its held mean stands still."""
 
 
 def has_directions(inputs: RuleInput) -> bool:
@@ -59,9 +60,8 @@ def compute_turn_ratios(rows: NDArray[np.void], directions: Table, votes: Table,
     shares = np.clip((norms - NOISE_NORM) / (FULL_NORM - NOISE_NORM), 0.0, 1.0)
     cosines = shares * divide_or_zero(sum_in_order(means * directions), norms)
     typical = min(float(compute_trimmed_mean(cosines, votes, TRIMMED_SHARE)), 0.0)
-    return np.asarray(
-        (typical - cosines) / (max(MIN_TOLERATED_TURN, TURN_PER_SQUARED_SPREAD * spread * spread) * boosts)
-    )
+    tolerance = max(MIN_TOLERATED_TURN, TURN_PER_SQUARED_SPREAD * spread * spread)
+    return np.asarray((typical - cosines) / (tolerance * boosts))
 
 
 def record_directions(
