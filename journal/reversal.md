@@ -116,6 +116,8 @@ Apart from `hidden_push`, the losses above 5 at one bank of 100 trainers are all
 
 ## No penalty may sustain itself
 
+[Repayment by responses](repayment.md) later restricted this to trainers that respond.
+
 An independent test found an honest bank with half of all records excluded for good, after it joined late or changed its labels (seed 9600). The model never learned its records, so
 the evidence never ended. **Wrong guess:** that an unmerged honest trainer has no dominance. Its opposition stays, and a small weight is enough to align the model with a new pattern.
 

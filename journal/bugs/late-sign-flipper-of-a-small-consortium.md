@@ -23,3 +23,4 @@ In six simulations of `mlp` at 8 banks, such a trainer kept 56% to 100% of its w
 **Rule version 8.** A lower tolerance in small buffers caught it, and [cost an honest consortium 4 points](../conflict-penalty.md#small-buffers). It was undone.
 
 **Later.** The [persistence limit](../persistence.md) leaves that trainer 35% of its weight, and the test passes.
+Under reversal and dominance it failed again. With the [turn](../repayment.md), that trainer keeps 20% over the whole run, which is its honest share, and costs 0.1 points.

@@ -45,6 +45,11 @@ def test_entry_that_over_2f_updates_change_is_their_sum():
     assert measure_target_change(40, [1] * 21) == pytest.approx(21, rel=0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wide-table-has-no-bound.md")
+def test_f_updates_change_an_entry_of_a_dense_matrix_like_two():
+    assert measure_target_change(40, [1] * 10, Layout([("matrix", (128, 64)), ("weight", (2000,))])) < 2
+
+
 def test_unfiltered_rule_has_no_limit():
     assert measure_target_change(40, [1] * 10, rule="unfiltered") == pytest.approx(10, rel=0.1)
 
