@@ -8,7 +8,7 @@ With 5,000 trainers on 14 storage nodes, a version took 8 to 13 s and an acknowl
 One machine has too few cores for 14 storage nodes at 250 updates/s. Where does the time of such a version go, do the changes below merge 250 updates/s with two nodes down,
 and what breaks first at three times the capacity? It needs 5 replicas, 14 nodes and 6 generators.
 
-Each had 8 virtual cores, 1 Gbps and round trips of 60 ms. They lost between none and 43% of their time to other tenants, and I replaced none. The checker found no violation in any run.
+Each had 8 virtual cores, 1 Gbps and round trips of 60 ms. They lost between none and 54% of their time to other tenants, and I replaced none. The checker found no violation in any run.
 
 ## Where the time goes
 Seconds for 2,050 updates at 250/s, as medians over the replicas and three or four versions of one run each. The limit counts 60 ms per round trip, the links, and the computation that the nodes logged.
@@ -47,7 +47,7 @@ and the local member has it as soon as the writer does. Statements that can beco
 | Seal the next version in the commit's transaction | Not built. It saves 0.2 s, and only under a backlog |
 
 ## The sliced step
-These four were measured only together. The first table separates them by stage.
+These four were measured only together, and the first table separates them by stage. Runs of each on the shared machine varied by a factor of 2, and showed nothing.
 
 - The replica combines the outputs in its step process. In a thread, it shared the interpreter lock with the event loop. A thread now moves the messages, since a busy loop moves one socket buffer per iteration.
 - The headers come from the inbox. The nodes had sent 400 kB of them, after reading all records. They now read the records while the context travels.
@@ -76,9 +76,12 @@ The third group had the slowest machines. Spare signers cannot affect acknowledg
 | A refused trainer keeps its position | 234 | 6 to 8 | 128 | 28 | 13% |
 | It loses that position once it is admitted | | | 135 | 40 | 11% |
 | A second node gets no upload within 3 s | 272 | 6 to 7 | | | 4% |
+| The same on a second set of machines, which computed up to 1.5 times slower | 247 | 7 to 8 | 139 | 42 | |
 
 **The slowest node breaks first.** Every update needs every node. The pacer had ignored the first 1.5 s of the last two nodes' delay, so it kept a queue of 2.3 s there. That node was then
 replaced for being slow, and the step waited 3 to 5 s for copies. The pacer now ignores only the fastest recent scatter, so a distant node still does not slow the uploads.
+
+Six nodes still merge about 5% less than with the long queue, which makes the gain from doubling them look better.
 
 The fair queue at first lost throughput. I had assumed that a trainer waits at one node. But up to a third of the calls also asked a second node, probably because a full link delayed TCP's acknowledgement,
 and with equal positions both admitted them at once.
@@ -93,6 +96,9 @@ and with equal positions both admitted them at once.
 | With the first three rows of the overload | In a step | **28.8** | 250; **190** | 13.9 |
 | Each scarce slice is copied once | In a step | 17.1 | 274; 234 | 8.0 |
 | With the last row of the overload | Between steps | 12.4 | 266; 248 | 7.8 |
+| The same on the second set of machines, with a later filter | In a step | 17.3 | **239**; 216 | 9.3 |
+| The same again | In a step | 19.4 | 260; 221 | 7.9 |
+| Before, on that set | In a step | 20.2 | 197; 180 | 10.7 |
 
 In the third run, the last holder of a slice was the slowest machine. It served the step's copy, a second one for a third worker that started because the first was slow, and third copies for the repair.
 One of its reads stalled, and the step excluded the *receiver*, whose own slices then had to be copied. Now no third worker starts during a copy, third copies wait for second ones, and a source that has delivered anything is asked again.
@@ -100,6 +106,6 @@ One of its reads stalled, and the step excluded the *receiver*, whose own slices
 ## What stands in the way
 - **An acknowledgement p99 of 1 s at 250/s.** The registration's p99 is 0.65 s, but the scatter's is 1.4 s, since it is the maximum over 14 nodes whose links also carry each version's step and 1,250 deltas in bursts.
   The best intervals of 5 s had a p99 of 1.2 to 1.6 s. Acknowledging after any three of four copies would remove that maximum, for a third more bytes.
-- **Normal acknowledgements 15 s after two failures.** Twelve nodes carry about 270 updates/s, so the backlog of 250/s drains for 30 s or more. That needs more nodes, or placement by each node's speed.
+- **Normal acknowledgements 15 s after two failures.** Twelve nodes carry 247 to 272 updates/s, so the backlog of 250/s drains for 30 s or more. That needs more nodes, or placement by each node's speed.
 - **A shorter version.** It is within 1.4 times its limit. Half of that limit is the nodes' computation and a third is round trips, so the next gain needs a rule with fewer passes or exchanges.
 - **Saturation without storage nodes.** The event loop's profile is flat: no function has over 6%. The rest of the gap to 0.7.0 is the [cost of the certificates](request-cost.md).
