@@ -126,7 +126,9 @@ Exiting on a foreign update was rejected: the sequence number is one replica's w
 overlapped the original by 0.03 s in a minute, of a lifetime of 30 days. A replica that hides the other copy's updates still defeats it. The loss's reduction cannot be checked: a mean makes each
 record's gradient depend on the batch's size.
 
-## The default lifetime
+## A lifetime of 30 days
+
+This was the first default. Its options `is_compressed` and `late_lifetime_days`, and FULL_STEP_COUNT, are deleted.
 
 Four real `volary train` processes adopted the default policy while they ran. The longest commit gap was 2.9 s at the switch, and 1.1 s afterwards, through a kill, a restored directory and a missing file.
 The rest is simulated: `payments` 977, 24 trainers with the mean noise of 1,200. Without privacy the AUPRC is 73.1 after 15 minutes.
@@ -173,10 +175,59 @@ the half stands for about 10 hours of their push. The honest runs decline too, u
 | Final rate 1, newer filter, 9511 | 58.3 | 52.7 | 29.7 | 13.4 |
 | That with the noise of a lifetime of 30 minutes, uncompressed | 68.5 | | | 69.2 |
 
-**Promise 4 does not hold at the default lifetime.** The attackers keep a weight of 0.25 to 0.38, where the short lifetime leaves them none, and the honest updates' mean is too noisy to oppose them. The lower rate only delays the loss. The rows with a rate of 1 had 400 full steps of layers.
+**Promise 4 does not hold at that lifetime.** The attackers keep a weight of 0.25 to 0.38, where the short lifetime leaves them none, and the honest updates' mean is too noisy to oppose them. The lower rate only delays the loss. The rows with a rate of 1 had 400 full steps of layers.
 Untried: to reject updates that agree with their author's earlier ones more than the policy's noise allows. That would bound an attacker's signal by an honest trainer's.
+
+## One hour for each partition
+
+| Option | Why not |
+|---|---|
+| One release every 2 hours, for 30 days | 1,200 trainers then fill a buffer every 48 minutes, so promise 5 never holds |
+| One release every 2 hours, sent again in short steps | The tests count rounds, and attackers would have 500,000 of them. A repeated update also never responds. Not built |
+| A short lifetime for each day's records | A day has a thousandth of the frauds, so every later update would be noise |
+| **A short lifetime, for partitions of 90 days** | Chosen. Promise 5 holds only during a lifetime |
+
+All runs have 24 trainers and f/K = 25%. On `payments` 9511, a first sweep gave the second half of 30 minutes a trainer's whole noise at a longer lifetime:
+
+| Noise of | 2 hours | 8 hours | 32 hours | 5.3 days |
+|---|---|---|---|---|
+| No attack | 69.3 | 68.6 | 68.1 | 67.4 |
+| `sharded_ascent` | 69.6 | 68.7 | 67.6 | 66.2 |
+
+**Wrong guess:** that the noise of one update decides. Over 15 minutes it hardly matters; the loss of 23 points also needs the many steps of a long lifetime. So the next runs cover whole lifetimes, with each trainer's own noise and attackers from the start.
+Without privacy that seed has 72.2 after an hour, and with the mean noise of 1,200 trainers 69.8.
+
+| Lifetime, frauds per trainer | No attack | `sharded_ascent` |
+|---|---|---|
+| **1 hour**, 26,700 | 66.0 | 65.7 |
+| 2 hours (the limit) | 64.1 | 63.8 |
+| 1 hour, and a second one on an eighth of the records | 59.5 | 50.4 |
+| **That with a tenth of the step's length in the second** | 65.6 | 64.5 |
+| 1 hour, 3,300 | 52.2 | **39.1** |
+| 15 minutes, 3,300 | 53.7 | 52.1 |
+| 5 minutes, 530 | 44.6 | **40.5**, and 26.6 with `sign_flip` |
+
+The third row nearly shipped: a later partition replaced the model with noise, even without attackers. The norm budget follows the honest updates, so shorter honest steps shorten the attackers' too.
+The first partition has no such remedy, since a trainer may not read its own fraud count. Small trainers therefore remain open.
+
+`payments` 9920 was not tuned on. These runs have the filter of 1cda41da, and a first form of the limit on a table row's step.
+
+| Lifetime | No attack | `sign_flip` | `label_flip` | `sharded_ascent` | Honest updates rejected without an attack |
+|---|---|---|---|---|---|
+| 1 hour | 55.6 | 56.1 | 57.9 | 58.6 | 3.6% |
+| 30 minutes | 54.2 | 51.3 | | | 7.2% |
+| 15 minutes | 53.5 | 49.0 | | | 8.7% |
+
+Sign flips delay the descent, and a short lifetime ends before it has caught up. The run without an attack is the lowest of its row, so differences of 3 points are within the noise of one run.
+The earlier filter rejected 0.2% of the honest updates on 9511.
+
+With the mean noise of 1,200 trainers, an hour gave 68.0 of 68.0 on that seed, and 49.8 of 55.6 on `issuers` 9922. The compressed 30 days had 97% and 91%, so **the shorter lifetime does not bring the goal of 95% closer**.
+An hour of 1,200 trainers with their own noise takes over 2 hours of one core, and was not run.
+
+`benchmarks/private_cluster.toml` ran the first 150 s of the default lifetime on real processes (seed 9921, three loaded cores). Promises 1, 2, 3 and 5 held, with commit gaps of at most 4.4 s.
+AUPRC was 66.9 without an attack and **56.2** with `sign_flip`, and both still rose.
 
 ## Decision
 
-It is off by default everywhere. It costs over 2 points at 1,200 trainers and at small ones, takes the records' lifetime to reach its quality, and turns off federated evaluation.
+It is off by default everywhere. It costs over 2 points at 1,200 trainers and at small ones, trains only one hour in 90 days, and turns off federated evaluation.
 [Secure aggregation](secure-aggregation.md) would let the trainers share one noise, and is deferred.

@@ -93,3 +93,8 @@ period (14). After a rollback, the lower ratio rejects only one period, since an
 in their next period. Deterministic full-batch training that converges to the same bits in every period equals a reloaded checkpoint (9), and needs the switch: eight Newton
 steps per period raised `InputError` on a real store. A new trainer that trains a copy and loads it once per period raised `InputError`. It now keeps all work if a `torch.optim` optimizer
 trains the copy, and otherwise loses its first two periods.
+
+## Repeated loads
+
+A second load of other unknown weights raises the step's length to that of the load, so that a loop which computes its steps elsewhere loses only two. A third such load is therefore merged. A test as a user found that with a
+checkpoint plus 0, 0.3 and 0.6 in every weight. The samples cannot tell the two loops apart, so it stays open. An exact checkpoint is still found in the trail.

@@ -147,6 +147,7 @@ A step had 4,096 records. No run discarded work falsely, and each detected a loa
 | bfloat16 | 4.94, 4.96 | 241 | 318 | 236 | **4.77%** |
 
 The first run's steps were noisy. bfloat16 rounds every write, so its base cannot be recomputed from sparse deltas. Each rebase then makes six dense passes in main memory, besides three transfers.
+Running those passes on four threads, and rounding on the device, was written but dropped: no GPU was free to measure it. Lightning, Hugging Face, `torch.compile`, CUDA graphs and NCCL have not run on a GPU for the same reason.
 
 ## Overhead with rule version 8
 
