@@ -66,6 +66,7 @@ Of the 50 attacks of 0.7.0 other than triggers, on the small data, three cost ov
 | Opposition by a trainer of the same bank, as a factor of the dominance | `orthogonal_flip` cost 20.7 and 3.9, and it cannot help against a whole bank |
 | Rule version 7's opposition score in the first rounds | It did not react to `orthogonal_flip` from version 0, which still cost 42 |
 | A direction penalty for the first descent | An honest trainer that opposed it had a weight of 0.16 after 12 rounds. A response penalty is repaid sooner |
+| The turn under a privacy policy | Found by an independent search: the least noisy of 24 trainers followed an oscillation of 4 rounds that the others' noise hid, and was rejected for 340 rounds. So a private roster has no turn test |
 | Responses before a penalty repay nothing | The late bank's consortium ended at 70.7 instead of 73.5 |
 | A responsive trainer's dominance times its trust, not the square root | The late bank of `issuers` gained 1.1, and `label_flip` cost 0.8 more |
 
@@ -74,9 +75,18 @@ Of the 50 attacks of 0.7.0 other than triggers, on the small data, three cost ov
 Honest runs changed by at most 0.2 points. The state grows by 2 bytes per trainer, and by 512 in a roster of up to 64. A former attacker needs over 25 rounds to regain its trust, and an honest
 trainer or group that is opposed or followed for long loses weight for as long. Tests that are expected to fail keep the limits that the [conflict penalty](conflict-penalty.md) met in these cases.
 
+A step of 480 trained updates at 50M parameters took 3.8 to 4.4 s, against 3.1 to 3.6 s at commit b680ace6, which has no sketch of the progress and no limit on a table row's step. Each ran twice, side by side, on
+an overloaded machine. On a less loaded one, that commit's filter had taken 1.5 s.
+
+## With the final optimizer
+
+On seed 9603, 1,500 s of `label_flip` cost 5.0 points, and `sharded_ascent` none. Among 24 real trainers of six banks, two sign flippers from the start cost 1.4 points in 150 versions, instead of 4.
+**They still kept 98% and 65% of their weight.** The cause was not traced. A flipper that starts after the first descent never turns, and only its weak response is left.
+
 ## Not solved
 
 - **The turn is an onset test with a public hash.** `delayed_orthogonal_flip` sends noise for 20 updates first, and costs about what `orthogonal_flip` did: 34 on the small data (0.7.0: 12).
   It is merged, so it fakes its response. Excluding each large trainer for a few rounds in turn would measure its true one. That was not built.
 - **False labels descend a loss,** so they respond and repay like changed true labels.
-- **An attacker that submits less often than every 1.6 rounds** has no measured response, and recovers by time.
+- **An attacker that submits less often than every 1.6 rounds** has no measured response, and recovers by time. One that claims an old base gets the allowance for stale updates, which repays a penalty too:
+  an independent search raised `sharded_ascent` from 0 to 18 points with it.

@@ -1,7 +1,10 @@
 """Reversal, dominance and cohesion under rule version 8, on buffers of 40 with f = 10. A buffer is half a round."""
 
+import datetime
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.support.buffers import BYZANTINE_COUNT, LAYOUT, TRAINER_COUNT, Buffers
 from volary.aggregation.rule8.filter.penalty import RECOVERY_ROUNDS, record_scores
@@ -9,6 +12,7 @@ from volary.aggregation.rule8.filter.state import ROW_TYPE, decode_filter_state
 from volary.aggregation.rule8.filter.turn import DIRECTION_TYPE, DIRECTION_WIDTH, MAX_TRAINER_COUNT, compute_turn_ratios
 from volary.aggregation.state import HISTORY_TYPE
 from volary.aggregation.trust import compute_trusts
+from volary.protocol.privacy import PrivacyPolicy
 
 MINORITY = slice(BYZANTINE_COUNT)
 
@@ -131,6 +135,16 @@ def test_only_a_small_roster_stores_directions(trainer_count):
     buffers.commit_buffers(2)
     expected_count = trainer_count * (trainer_count <= MAX_TRAINER_COUNT)
     assert len(decode_state(buffers).direction_rows) == expected_count * DIRECTION_TYPE.itemsize
+
+
+def test_privacy_policy_discards_the_directions():
+    buffers = Buffers()
+    buffers.commit_buffers(2)
+    assert decode_state(buffers).direction_rows
+    policy = PrivacyPolicy(start_time=datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC))
+    buffers.chain.roster = replace(buffers.chain.roster, privacy=policy)
+    buffers.commit_buffers(2)
+    assert not decode_state(buffers).direction_rows
 
 
 def test_one_trainer_per_bank_that_negates_the_first_descent_is_rejected():

@@ -32,7 +32,8 @@ MAX_FOLLOWED_DEFICIT = 0.5
 
 
 def has_directions(inputs: RuleInput) -> bool:
-    return len(inputs.roster_trainers) <= MAX_TRAINER_COUNT
+    """Under privacy noise, only the least noisy trainer follows an oscillation of the model, and so it turns."""
+    return len(inputs.roster_trainers) <= MAX_TRAINER_COUNT and not inputs.is_private
 
 
 def submit_directions(inputs: RuleInput, sketches: SlicedSketches) -> Callable[[], Table]:
