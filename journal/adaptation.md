@@ -172,6 +172,10 @@ It could overlap the fine-tuning, which was not needed for the goal.
 | `--training-data` could overlap DATA | The baseline had 0.82 where the shared version had 0.63 | It is refused like an adapted model |
 | Changed weights of the fine-tuned copy were scored | Only the shared version was checked | A checksum |
 
+## Fresh seeds
+Of the three fresh runs in the manual, one missed a goal: on `payments` 9964 the targeted bank's adapted model lost 2.4 points to false labels. It lost 3.0 to sign flippers, who do not aim at it, and its shared version lost 2.2 in both cases.
+The cause was not isolated. The bound on the shared odds' cost includes the holdout's sampling error, so it allows such a difference at a small bank.
+
 ## Results with the earlier blend
 100 banks after 900 s, `payments` and `issuers`, seeds 910 and 911, with no attackers, sign flippers and false labels aimed at one bank. Of the banks, 91 to 100% held the floor, and 90 to 100% by records. The ten largest were 4.7 to 8.8 points
 above their LightGBM, and foreign recall was 53 to 75%. The targeted bank lost at most 2.1 points (4.3 on the tuning seed). With `mlp` on 30 banks (seed 950), 81 to 85% held the floor.
