@@ -105,13 +105,25 @@ The pattern is learned in every run. The limit now applies to three seeds, as an
 At one absolute AUPRC of 0.64, the second series has means of 15.2 s for 0.7.0 and 14.5 s. Its largest fall after the target is 0.9 points, against 8.8.
 Start-up and CPU time are not the gap: version 1 came after 3.5 to 3.9 s against 3.3 to 4.4 s, and the trainers used 83 to 92 CPU seconds against 82 to 88.
 
-With 1,200 real trainers and sign flippers, the three changes and the filter's lowered the time from 197 s to 56 s ([the runs](where-the-time-goes.md)).
+The final rule and filter, on untuned seeds by the same method:
+
+| Seed | 9910 | 9911 | 9912 | 9913 | 9914 | 9915 | Mean |
+|---|---|---|---|---|---|---|---|
+| Release 0.7.0 | 12.9 | 15.4 | 11.3 | 11.9 | 9.8 | 11.0 | 12.0 |
+| Release 0.8.0 | 11.0 | 11.8 | 13.8 | 12.2 | 10.8 | 9.9 | 11.6 |
+| Their final AUPRCs | 0.806, 0.807 | 0.805, 0.792 | 0.795, 0.777 | 0.819, 0.801 | 0.780, 0.770 | 0.792, 0.779 | 0.800, 0.788 |
+
+The means are the same at an absolute AUPRC of 0.65. With 1,200 simulated trainers and sign flippers, seeds 9450 and 9451 now need 62 and 79 s, against 110 and 142 s before, and 245 and 384 s under 0.7.0.
+
+With 1,200 real trainers and sign flippers, these changes (with the constant limit) and the filter's together lowered the time from 197 s to 56 s ([the runs](where-the-time-goes.md)).
 
 ## What stands in the way
 
 - **The first versions.** Version 1 has an AUPRC of 0.12 to 0.25, against 0.27 to 0.41 under 0.7.0, whose update is a sum of 32 steps. The curves meet after about eight versions.
 - **Anchoring** leaves `clusters` up to 3 points below 0.7.0 after a minute. It is the price of a bound on one bank's rows.
 - **Sequential versions.** 80% takes 11 to 14 on Easy and 25 to 30 on `payments`, and no constant below lowered that. The submit interval sets their duration, and the store's 250 updates a second bound that.
+
+The fall on small data without record counts was not examined again.
 
 ## No gain
 
