@@ -14,6 +14,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [The server optimizer of rule version 6](server-optimizer.md)
 - [Step-size control](step-size.md)
 - [The server rate, and the delay of an update](server-rate.md)
+- [The oscillating table, and the slower start of rule version 8](table-step.md)
 - [The merge: dividing by contributors](merge.md)
 - [A bit-exact spectrum](exact-spectrum.md)
 - [State tensors](state-tensors.md)
@@ -36,6 +37,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [The persistence limit](persistence.md)
 - [Reversal and dominance](reversal.md)
 - [An independent search against reversal and dominance](independent-search-reversal.md)
+- [Only responses repay a penalty](repayment.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
 - [The response test, and bounded scores](response-test.md)
@@ -69,6 +71,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 
 ## Speed and scale
 
+- [Where the time goes](where-the-time-goes.md)
 - [Sharding the payloads and the step](sharding.md)
 - [The throughput of a storage node, and the step after two failures](storage-throughput.md)
 - [The step on slices](sliced-step.md)
