@@ -1,10 +1,12 @@
 """Attacks within f that once broke promise 4, against the same run with the attackers' updates removed."""
 
+import dataclasses
 import functools
 
 import pytest
 from msgspec.structs import replace
 
+from volary.aggregation.step import run_step
 from volary.testbed.attacks import Placement
 from volary.testbed.simulator import SimulationSettings, run_simulation
 
@@ -55,9 +57,9 @@ def limit_test_rows(monkeypatch):
 
 
 @functools.cache
-def measure_loss(settings, attack, attack_start):
+def measure_loss(settings, attack, attack_start, step_function=None):
     reference = run_cached_simulation(replace(settings, are_attackers_removed=True))
-    attacked = run_simulation(replace(settings, attack=attack, attack_start=attack_start))
+    attacked = run_simulation(replace(settings, attack=attack, attack_start=attack_start), step_function)
     metrics = ("auprc", "balanced_accuracy")
     return max(reference.average_metric(name, "final") - attacked.average_metric(name, "final") for name in metrics)
 
@@ -114,3 +116,26 @@ def test_false_positives_of_the_largest_bank_are_bounded():
 @pytest.mark.parametrize("attack", ["false_positives", "delayed_orthogonal_flip"])
 def test_responsive_attack_of_the_largest_bank_costs_at_most_two_points(attack):
     assert measure_loss(LARGEST_BANK, attack, 0.1) < MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/independent-search-responses.md")
+def test_orthogonal_flip_in_every_second_round_costs_at_most_two_points():
+    settings = replace(LARGEST_BANK, placement=Placement.BURSTS, burst_period_seconds=10.0, duration_seconds=300.0)
+    assert measure_loss(settings, "orthogonal_flip", 0.1) < MAX_LOSS
+
+
+@pytest.mark.xdist_group("largest_bank")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/independent-search-responses.md")
+def test_orthogonal_flip_that_claims_an_old_base_costs_at_most_two_points():
+    attackers = run_cached_simulation(replace(LARGEST_BANK, are_attackers_removed=True)).attackers
+    attacker_ids = {LARGEST_BANK.get_trainer_ids()[index] for index in attackers}
+
+    def run_step_with_old_bases(inputs):
+        base_version = max(inputs.parent.version - 4, 0)
+        claims = {entry.update_id: base_version for entry in inputs.entries if entry.trainer in attacker_ids}
+        entries = [
+            replace(entry, base_version=claims.get(entry.update_id, entry.base_version)) for entry in inputs.entries
+        ]
+        return run_step(dataclasses.replace(inputs, entries=entries, rebased_versions=inputs.rebased_versions | claims))
+
+    assert measure_loss(LARGEST_BANK, "orthogonal_flip", 0.1, run_step_with_old_bases) < MAX_LOSS
