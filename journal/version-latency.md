@@ -103,6 +103,20 @@ and with equal positions both admitted them at once.
 In the third run, the last holder of a slice was the slowest machine. It served the step's copy, a second one for a third worker that started because the first was slow, and third copies for the repair.
 One of its reads stalled, and the step excluded the *receiver*, whose own slices then had to be copied. Now no third worker starts during a copy, third copies wait for second ones, and a source that has delivered anything is asked again.
 
+## Without storage nodes, against release 0.7.0
+The two scenarios of [the cost of a request](request-cost.md#results) ran side by side on 32 AMD EPYC cores, three times for each release in turn. No run broke a promise.
+
+| | 0.7.0 | This release |
+|---|---|---|
+| 5,000 trainers: highest p99 of 5 s with five replicas, s | 1.3, 1.1, 1.3 | 0.8, 0.9, 0.9 |
+| Its peak after two die, s | 4.2, 3.8, 5.0 | 3.2, 4.1, 4.4 |
+| Median acknowledgement of the run, which is mostly after that, s | 0.35, 0.35, 0.38 | **0.56, 0.69, 0.78** |
+| Median seal to first read, s | 1.3, 1.1, 1.2 | **1.6, 2.4, 2.3** |
+| Overload on four cores: merged/s | 108, 461, 107 | **373, 395, 345** |
+
+The first and third runs of 0.7.0 waited 97 and 121 s for the host's cores, and the others under 7 s, so only its second overload run compares.
+**The changes above closed neither gap.** With three busy event loops, the time is queueing for the processor and not round trips.
+
 ## What stands in the way
 - **An acknowledgement p99 of 1 s at 250/s.** The registration's p99 is 0.65 s, but the scatter's is 1.4 s, since it is the maximum over 14 nodes whose links also carry each version's step and 1,250 deltas in bursts.
   The best intervals of 5 s had a p99 of 1.2 to 1.6 s. Acknowledging after any three of four copies would remove that maximum, for a third more bytes.
