@@ -172,6 +172,22 @@ It could overlap the fine-tuning, which was not needed for the goal.
 | `--training-data` could overlap DATA | The baseline had 0.82 where the shared version had 0.63 | It is refused like an adapted model |
 | Changed weights of the fine-tuned copy were scored | Only the shared version was checked | A checksum |
 
+### Misaligned labels with few frauds
+`volary adapt` ran on banks of `payments` and `issuers` (seed 9981) with 5 to 15 held-out frauds. A central model of seven of the eight banks stood in for the shared version. AUPRC was measured on 30,000 new records.
+
+| Labels and version | Runs | Refused | Adapted minus shared, in points: mean, worst |
+|---|---|---|---|
+| True, after 1,000 steps | 38 | 0 | +8.6, 0.0 |
+| True, after 30 steps | 38 | 0 | +10.8, -0.1 |
+| True, untrained | 36 | 0 | +19.6, +1.2 |
+| Shuffled, after 1,000 steps | 36 | 31 | -15.2, -39.6 |
+
+The five accepted runs gained 1.2 to 4.1 in log-likelihood, and true labels gained as little as 2.2. No threshold separates them, so it stays.
+
+### Precision at a small k
+Half of the records with half of the alerts is a biased estimate. With one fraud and one alert a day, a perfect score gets about 0.5, because half of the days have no held-out fraud.
+With `--training-data`, all four figures equalled a separate computation in NumPy to six digits, also with ties and missing scores.
+
 ## Fresh seeds
 Of the three fresh runs in the manual, one missed a goal: on `payments` 9964 the targeted bank's adapted model lost 2.4 points to false labels. It lost 3.0 to sign flippers, who do not aim at it, and its shared version lost 2.2 in both cases.
 The cause was not isolated. The bound on the shared odds' cost includes the holdout's sampling error, so it allows such a difference at a small bank.

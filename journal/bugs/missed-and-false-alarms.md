@@ -140,3 +140,10 @@ The store sees only the reports, and any f of them may be false. Where two situa
 | A backdoor that is slow, wide or in every version raises no alarm, and can be in the best version | Values that are truly safe, such as a transfer between a customer's own accounts, give the same model, and in both cases no held-out fraud has them. Only a sudden change hints at an attack. A trial with [two controls](trigger-defence-is-partial.md) and a moving level alarmed in 2 of 8 small runs, and in none of 6 with 100 trainers |
 
 The false backdoor alarm with honest reports on `mlp` was not reproduced, and has no test.
+
+## Noise lets follow take a fallen version
+
+`select_candidate` needs only one measurement within a point of the best version, so a long slow fall gives it many attempts. Reports of 5, 12 and 40 banks were simulated for 250 evaluations on ten seeds,
+with the noise of the holdouts in `test_open_alarm_faults.py`, and a fall of 0.02 to 0.1 points per evaluation. The worst candidate outside an alarm was typically 1.2 points below the start, and at most 2.5.
+With `MAX_DRIFT = 0`, the maximum was the same, so the recent level is not the cause. The best version itself fell by at most 0.9 points with 12 and 40 banks, and by 2.5 with five.
+The follower's own comparison, which was not simulated, can still refuse such a candidate. Requiring several measurements in a row was not tried: it would also delay other banks' new patterns.

@@ -8,6 +8,7 @@ from tests.evaluation.test_tracking import ATTACKER_COUNT, TRAINER_COUNT, Consor
 from tests.support.evaluation import Combiner
 from volary.evaluation.state import EvaluationState
 from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS, apply_reports
+from volary.operations.following import select_candidate
 from volary.protocol.evaluation import EvaluationReport
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/missed-and-false-alarms.md")
@@ -35,6 +36,20 @@ def test_honest_noise_on_a_plateau_raises_no_alarm():
             reports = {f"bank{i}/a": EvaluationReport(version, 0, int(fraud_counts[i]), auprcs[i]) for i in range(12)}
             assert not combiner.apply_reports(reports).alarms
             noise = 0.8 * noise + 0.6 * rng.normal(size=13)
+
+
+def test_follow_selects_no_version_that_has_slowly_fallen_by_two_points():
+    """The noise of 12 holdouts has an autocorrelation of 0.8."""
+    falls = np.clip(0.0005 * (np.arange(250) - 10), 0, 0.025)
+    for seed in range(10):
+        combiner, rng = Combiner(1), np.random.default_rng(seed)
+        fraud_counts, noise = np.ceil(rng.lognormal(4, 1.2, 12)), rng.normal(size=12)
+        for version in range(1, len(falls)):
+            auprcs = (0.6 - falls[version] + 0.12 * noise / np.sqrt(fraud_counts)).tolist()
+            reports = {f"bank{i}/a": EvaluationReport(version, 0, int(fraud_counts[i]), auprcs[i]) for i in range(12)}
+            status = combiner.apply_reports(reports)
+            assert status.active_alarms or falls[select_candidate(status.best.version, status, 0)] < 0.02
+            noise = 0.8 * noise + 0.6 * rng.normal(size=12)
 
 
 def test_attackers_with_plausible_reports_do_not_conceal_a_fall_of_three_points():

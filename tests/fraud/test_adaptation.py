@@ -1,5 +1,6 @@
 """`volary adapt` and `volary compare`, for a bank that has one pattern of the shared version's two, and its own."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -23,6 +24,7 @@ from volary.fraud.adaptation.boosting import convert_booster
 from volary.fraud.adaptation.records import BankRecords, sample_records
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.standardization import add_statistics
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.trees import TREE_DEPTH, encode_tree_features
@@ -186,6 +188,35 @@ def test_too_few_frauds_leave_the_output_unchanged(directory, tmp_path, fraud_ra
     assert output_path.read_text() == "previous"
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(directory, tmp_path, seed):
+    """About eight frauds are held out, and the shared version ranks them at random."""
+    data_path = write_records(tmp_path / "few.parquet", seed, ["own"], 3000, 0.011)
+    run_command("adapt", directory / "shared", data_path, tmp_path / "adapted")
+    later_path = write_records(tmp_path / "later.parquet", 99, ["own"], 10_000, 0.011)
+    assert json.loads(run_command("evaluate", tmp_path / "adapted", later_path, "--json"))["auprc"] > 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
+def test_misaligned_labels_of_few_frauds_are_refused(directory, tmp_path):
+    for seed in range(16):
+        columns = generate_columns(seed, ["common"], 3000, 0.011)
+        for labels in (np.flip(columns["is_fraud"]), np.roll(columns["is_fraud"], 1)):
+            pq.write_table(pa.table(columns | {"is_fraud": labels}), tmp_path / "few.parquet")
+            with contextlib.suppress(InputError):
+                run_command("adapt", directory / "shared", tmp_path / "few.parquet", tmp_path / "adapted")
+            assert not (tmp_path / "adapted").exists()
+
+
+def test_parallel_parsing_reports_the_first_invalid_file(tmp_path):
+    columns, rng = generate_columns(1, ["common"], 2000), np.random.default_rng(0)
+    schema = add_statistics(SCHEMA, [encode_columns(SCHEMA, columns)])
+    pq.write_table(pa.table(columns | {"amount": 100 * columns["amount"]}), tmp_path / "1.parquet")
+    (tmp_path / "2.parquet").write_text("damaged")
+    with pytest.raises(InputError, match=r"1\.parquet: column 'amount' does not fit"):
+        sample_records(LocalData(DataConfig(path=tmp_path), schema, rng), schema, rng)
+
+
 def test_damaged_trees_are_refused(directory, tmp_path):
     file = read_model_file(directory / "adapted")
     changes = {"trees/feature_indices": 99 + file.tensors["trees/feature_indices"], "trees/thresholds": np.zeros(3)}
@@ -217,6 +248,17 @@ def test_figures_of_a_score_column_do_not_depend_on_its_offset_or_on_the_held_ou
     metrics = json.loads(run_command(*arguments, *TIME_OPTIONS))["models"]["column current"]
     assert metrics["auprc"]["value"] == 1
     assert metrics["daily_precision"]["value"] == pytest.approx(0.43, abs=0.07)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
+def test_perfect_score_has_full_precision_at_one_alert_per_day(directory, tmp_path):
+    """Each day has 432 records and exactly one fraud."""
+    labels = np.arange(100_000) % 432 == 0
+    columns = generate_columns(1, ["common"], len(labels)) | {"is_fraud": labels, "current": labels.astype(float)}
+    pq.write_table(pa.table(columns), tmp_path / "bank.parquet")
+    arguments = ["compare", tmp_path / "bank.parquet", directory / "shared", "--score-column", "current", "--json"]
+    metrics = json.loads(run_command(*arguments, "--alerts-per-day", "1", *TIME_OPTIONS))["models"]["column current"]
+    assert metrics["daily_precision"]["high"] > 0.9
 
 
 @pytest.mark.parametrize("has_training_data", [False, True])

@@ -155,7 +155,9 @@ class LocalData:
                 raise
 
     def _open_entry(self, file: FileRevision) -> Entry:
-        return self._cache.open_entry(file) or self._cache.create_entry(file, self._check_stop)
+        entry = self._cache.open_entry(file) or self._cache.create_entry(file, self._check_stop)
+        self._range_check.check_file(file.path, entry.column_sums)
+        return entry
 
     def _open_parts(self, errors: list[str] | None) -> list[Part]:
         """Append to `errors` what makes a file unusable, or raise it if that is None."""
@@ -170,9 +172,7 @@ class LocalData:
         entries: dict[Path, Entry] = {}
         for file in self.loaded_files:
             try:
-                entry = self._open_entry(file)
-                self._range_check.check_file(file.path, entry.column_sums)
-                entries[file.path] = entry
+                entries[file.path] = self._open_entry(file)
             except InputError as error:
                 if errors is None:
                     raise
