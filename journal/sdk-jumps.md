@@ -97,4 +97,6 @@ trains the copy, and otherwise loses its first two periods.
 ## Repeated loads
 
 A second load of other unknown weights raises the step's length to that of the load, so that a loop which computes its steps elsewhere loses only two. A third such load is therefore merged. A test as a user found that with a
-checkpoint plus 0, 0.3 and 0.6 in every weight. The samples cannot tell the two loops apart, so it stays open. An exact checkpoint is still found in the trail.
+checkpoint plus 0, 0.3 and 0.6 in every weight. The first guess was that the two loops cannot be told apart. The samples cannot, but the framework's events can: a loop with a `torch.optim` optimizer
+takes its steps with that, on the module or on a copy, and both cases have their own rule. So the two allowances (the longer step, and loads that count as steps after two in a row) now end with the first optimizer step,
+even one that follows a confirmed jump. Such a loop gets an `InputError` at every third load. Without an optimizer it stays open, and only an exact checkpoint is found in the trail.

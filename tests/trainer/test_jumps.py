@@ -358,10 +358,32 @@ def test_checkpoint_before_many_steps_without_a_call_is_discarded(cluster):
         assert trainer.submit() is None
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a loop may take its steps by loading them")
-def test_third_load_of_unknown_weights_in_a_row_is_refused(cluster):
+@pytest.mark.parametrize("has_history", [False, True])
+def test_loads_of_unknown_weights_before_optimizer_steps_are_never_sent(cluster, has_history):
     with (loop := TorchLoop()).create_trainer(cluster.config) as trainer:
-        run_periods(trainer, loop, 4)
+        run_periods(trainer, loop, 4 * has_history)
+    expected = read_head(cluster)
+    with trainer:
+        for offset in range(1, 2 * jump_check.MAX_REPEAT_COUNT + 1):
+            trainer.synchronize()
+            loop.load_weight(INITIAL_WEIGHT + 2 * offset)
+            loop.take_step()
+            is_last = offset % jump_check.MAX_REPEAT_COUNT == 0
+            with pytest.raises(volary.InputError, match="in a row") if is_last else contextlib.nullcontext():
+                assert trainer.submit() is None
+        assert np.array_equal(read_head(cluster), expected)
+        run_periods(trainer, loop, 1)
+    assert compute_error(read_head(cluster)) < compute_error(expected)
+
+
+LOADED_STEPS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a loop may load its steps")
+
+
+@pytest.mark.parametrize("period_count", [4, pytest.param(0, marks=LOADED_STEPS, id="no optimizer")])
+def test_third_load_of_unknown_weights_in_a_row_is_refused(cluster, period_count):
+    with (loop := TorchLoop()).create_trainer(cluster.config) as trainer:
+        trainer.synchronize()
+        run_periods(trainer, loop, period_count)
         for offset in (2, 3):
             loop.load_weight(INITIAL_WEIGHT + offset)
             assert trainer.submit() is None

@@ -33,7 +33,7 @@ _FIRST_STEP_RATIO = 10.0
 _MIN_OPTIMIZER_STEP_COUNT = 3
 """After this many changes by an optimizer alone, a long change from elsewhere is no training."""
 _MIN_LOAD_COUNT = 2
-"""After this many loads in a row, loading is how the loop takes its steps."""
+"""After this many loads in a row, loading is how a loop without an optimizer takes its steps."""
 _SLOW_PROGRESS_RATIO = 2.0
 _FAST_PROGRESS_RATIO = 1.3
 """Of the net distance of several steps to the longest of them. It is about 1 if each step converges."""
@@ -170,6 +170,7 @@ class JumpDetector:
         """Whether training at that speed could have made the last change."""
         self._is_training_a_copy = False
         """Whether an optimizer has taken a step since the last change, without changing the parameters."""
+        self._has_optimizer = False
         self._load_count = 0
         self._rejected_values: FloatArray | None = None
         self._start_time = trail.time + 1
@@ -211,7 +212,7 @@ class JumpDetector:
             previous, values = self._rejected_values, self._last_values
             self._rejected_values = None if self.jump is Jump.UNDO else values
             is_another = previous is not None and values is not None and not np.array_equal(previous, values)
-            if self.jump is Jump.DRAW or (self.jump is Jump.LOAD and is_another):
+            if self.jump is Jump.DRAW or (self.jump is Jump.LOAD and is_another and not self._has_optimizer):
                 # The loop may converge between two calls, or compute each step elsewhere and load it.
                 self.step_lengths, self._rejected_values = np.maximum(self.step_lengths, self._jump_step), None
         self._last_values, self._step_count, self.jump, self.is_confirmed = None, 0, None, False
@@ -220,6 +221,7 @@ class JumpDetector:
     def observe_sample(self, sample: Sample) -> None:
         """Values that are not finite are ignored, since they are never submitted."""
         last_values, values = self._last_values, sample.values
+        self._has_optimizer |= sample.cause is Cause.OPTIMIZER_STEP
         if last_values is None or self.is_confirmed:
             return
         with np.errstate(all="ignore"):
@@ -235,7 +237,8 @@ class JumpDetector:
                     self._last_values = values
                     return
                 self._accept_jump(last_values)
-            if sample.cause is Cause.LOAD and (self._is_training_a_copy or self._load_count >= _MIN_LOAD_COUNT):
+            is_loading_steps = self._load_count >= _MIN_LOAD_COUNT and not self._has_optimizer
+            if sample.cause is Cause.LOAD and (self._is_training_a_copy or is_loading_steps):
                 self._load_count, sample = self._load_count + 1, sample._replace(cause=Cause.UNKNOWN)
             else:
                 self._load_count = self._load_count + 1 if sample.cause is Cause.LOAD else 0
