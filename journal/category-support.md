@@ -122,3 +122,17 @@ without `set_holdout` and `augment_batch`. The table had a frequent row, one of 
 - Not built: replaying only the `Embedding`'s input when a loop calls single layers. The other features never pass a hook, so distinct frauds of one merchant look like repeated draws of one.
 - Not built: differentiating every output. A second head with a tied table depends on all rows, and would release them.
 - A table that is tied to a `Linear` layer is sent whole if no score is observed. A test of release 0.7.0 trains such a language model, whose every output depends on every row.
+
+## Several heads
+
+A test as a user ran 30 loops with an `Embedding` on a real store, each without `augment_batch` and with a holdout. In two modules with several heads, the error's advice failed: an observed call
+replaces the score function of `set_holdout`, and only its first score was differentiated. They had another head before the fraud score, or a table that only the second head reads.
+
+| Option | Verdict |
+|---|---|
+| Prefer the score function | Not built. It may return an array or run without gradients, it misses a table of another head, and it is unset with several ranks |
+| Sum all heads | Not built. A head that reads every row would release them all, in modules that are guarded now |
+| Use later heads without `augment_batch` | Not built. The labels would come from the gradient of a head that may be a regression |
+| **With announced labels, each table counts the first head that depends on it** | Built. It changes only updates that raised, and both modules train all 20 rows |
+
+Offsets with one entry per bag have the batch's length, so they are split like a feature, and that advice still fails.

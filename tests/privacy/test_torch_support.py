@@ -22,6 +22,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 COMMON, COMPROMISED, FEW_FRAUDS, RARE = range(4)
 SUPPORTED_ROWS = [COMMON, COMPROMISED]
 ROW_COUNT = 10
+INFERRED_LABELS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="inferred labels")
 
 
 class Lookup(nn.Module):
@@ -212,20 +213,62 @@ def test_batch_and_output_may_be_objects(container_class):
     assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
 
 
-def test_table_that_the_first_score_does_not_read_is_refused():
+def test_table_that_the_first_score_does_not_read_needs_announced_batches():
     class TwoHeads(Network):
         def forward(self, amounts, merchants):
             return amounts * self.norm.weight[0], super().forward(amounts, merchants)
 
     model = TwoHeads()
-    with pytest.raises(InputError, match=r"'table.weight'.*does not depend on it"):
-        list_released_rows(model, create_loss(lambda *features: sum(model(*features))))
+    compute_loss = create_loss(lambda *features: sum(model(*features)))
+    with pytest.raises(InputError, match=r"'table.weight'.*does not depend on it.*augment_batch"):
+        list_released_rows(model, compute_loss)
+    assert list_released_rows(model, compute_loss, is_announced=True) == SUPPORTED_ROWS
 
 
-@pytest.mark.parametrize(
-    "is_announced",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="inferred labels"))],
-)
+def test_later_head_adds_no_row_to_a_table_that_the_first_reads():
+    class TwoHeads(Network):
+        def forward(self, amounts, merchants):
+            return super().forward(amounts, merchants), amounts * self.table.weight.sum()
+
+    model = TwoHeads()
+    rows = list_released_rows(model, create_loss(lambda *features: sum(model(*features))), is_announced=True)
+    assert rows == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("is_announced", [True, pytest.param(False, marks=INFERRED_LABELS)])
+def test_legitimate_records_are_no_frauds_if_the_first_output_is_another_head(is_announced):
+    model, features = Network(), (torch.linspace(0, 1, 4000), torch.arange(400).repeat(10))
+    model.table, model.norm = nn.Embedding(400, 2), nn.Identity()
+    model.forward = lambda amounts, merchants: model.table(merchants).unbind(1)
+    with open_guard(model) as guard:
+        if is_announced:
+            guard.observer.announce_batch(model, features, features, torch.zeros(4000))
+        amounts, scores = model(*features)
+        (functional.mse_loss(amounts, features[0]) + functional.softplus(scores).mean()).backward()
+        for _ in range(4):
+            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((400, 2), np.float32)})
+    assert update["table"].mean() < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="offsets with the length of the batch pass for a feature")
+def test_module_that_takes_offsets_of_single_entries_trains_the_table():
+    model = Network()
+    model.table, model.norm = nn.EmbeddingBag(ROW_COUNT, 2), nn.Identity()
+    model.forward = lambda amounts, merchants, offsets: amounts + model.table(merchants, offsets).sum(1)
+    features, labels = create_batch()
+
+    def compute_scores(amounts, merchants):
+        return model(amounts, merchants, torch.arange(len(merchants)))
+
+    with open_guard(model) as guard:
+        for _ in range(8):
+            guard.observer.announce_batch(compute_scores, features, features, labels)
+            create_loss(compute_scores)(features, labels).backward()
+            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((10, 2), np.float32)})
+    assert np.flatnonzero(update["table"].any(1)).tolist() == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("is_announced", [True, pytest.param(False, marks=INFERRED_LABELS)])
 def test_legitimate_records_are_no_frauds_under_label_smoothing(is_announced, caplog):
     """A score below the smoothed target has the gradient of a fraud."""
     model, features = Network(), (torch.linspace(-9, -8, 4000), torch.arange(400).repeat(10))

@@ -38,6 +38,8 @@ class ObservedBatch:
     """Equal for all draws of one record."""
     signs: torch.Tensor | None = None
     """Negative for a fraud, and positive for a legitimate record."""
+    is_announced: bool = False
+    """The labels are known, so they do not depend on which output is the fraud score."""
     is_superseded: bool = False
     """A module around `function` has returned scores too."""
 
@@ -105,7 +107,7 @@ class BatchObserver:
         if _needs_other_ranks(function):
             return
         self._announced_batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
-        self._announced_batch.signs = _convert_to_signs(labels)
+        self._announced_batch.signs, self._announced_batch.is_announced = _convert_to_signs(labels), True
 
     def flush_announcement(self) -> None:
         if (batch := self._announced_batch) is not None:
@@ -141,6 +143,7 @@ class BatchObserver:
             return
         if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
             batch.hashes, batch.signs, self._announced_batch = announced.hashes, announced.signs, None
+            batch.is_announced = True
         else:
             batch.signs = compute_log_odds(gradients.detach())
         self._last_function = batch.function
@@ -193,8 +196,8 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
     if not is_eager() or isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag):
         return
     *keywords, output = keywords_and_output
-    if (scores := find_scores(output)) is not None and (observer := _find_observer(module)) and not observer.is_paused:
-        observer.observe_call(module, arguments, keywords[0] if keywords else {}, scores)
+    if (heads := list_scores(output)) and (observer := _find_observer(module)) and not observer.is_paused:
+        observer.observe_call(module, arguments, keywords[0] if keywords else {}, heads[0])
 
 
 def is_eager() -> bool:
@@ -205,12 +208,10 @@ def is_eager() -> bool:
     return not (is_captured or torch.jit.is_tracing() or torch._C._are_functorch_transforms_active())  # type: ignore[attr-defined, no-untyped-call]
 
 
-def find_scores(output: Any) -> torch.Tensor | None:
-    """Return the first differentiable tensor with one logit or probability for each record, or two class logits."""
-    for value in (output,) if isinstance(output, torch.Tensor) else tree_leaves(_wrap_objects(output)):
-        if has_records(value) and value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,)):
-            return value
-    return None
+def list_scores(output: Any) -> list[torch.Tensor]:
+    """Return the differentiable tensors with one logit or probability for each record, or two class logits."""
+    values = filter(has_records, (output,) if isinstance(output, torch.Tensor) else tree_leaves(_wrap_objects(output)))
+    return [value for value in values if value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,))]
 
 
 def compute_log_odds(scores: torch.Tensor) -> torch.Tensor:

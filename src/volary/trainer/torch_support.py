@@ -8,6 +8,7 @@ table that the loop trains, the update raises InputError, since the consortium w
 
 import contextlib
 import functools
+import itertools
 import logging
 import threading
 from collections import defaultdict
@@ -28,10 +29,10 @@ from volary.trainer.torch_batches import (
     BatchObserver,
     ObservedBatch,
     compute_log_odds,
-    find_scores,
     has_records,
     hash_records,
     is_eager,
+    list_scores,
 )
 from volary.trainer.torch_eager import call_uncompiled
 from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors, use_evaluation_mode
@@ -66,6 +67,7 @@ class _Record(NamedTuple):
     """Records with equal signatures can form a batch."""
     function: Callable[..., Any]
     structure: TreeSpec
+    is_announced: bool
     leaves: list[Any]
 
 
@@ -182,7 +184,10 @@ class CategoryGuard:
             advice = "Call `features = trainer.augment_batch(features, labels)` before each forward pass"
         elif self._group_count >= _MIN_GROUP_COUNT:
             cause = self._failure or "the first score that the module returns does not depend on it"
-            advice = "Let the module, or the score function of `set_holdout`, return a differentiable score that does"
+            advice = (
+                "Call `augment_batch` before each forward pass, and let the module return a differentiable score that"
+                " depends on the table. If it returns no score, pass such a score function to `set_holdout`"
+            )
         else:
             return
         raise InputError(
@@ -276,10 +281,15 @@ class CategoryGuard:
         for batch in batches.values():
             with self._record_failure():
                 sums.append(_sum_scores(batch))
-        gradients: Sequence[torch.Tensor | None] = [None] * len(tables)
-        with self._record_failure():
-            gradients = torch.autograd.grad(sums, [table.tensor for table in tables], allow_unused=True)
-        return [(table, table.find_rows(gradient)) for table, gradient in zip(tables, gradients, strict=True)]
+        gradients: dict[_Table, torch.Tensor | None] = dict.fromkeys(tables)
+        for head in itertools.zip_longest(*sums):  # A table counts the first head that depends on it.
+            if not (tables := [table for table in tables if gradients[table] is None]):
+                break
+            outputs, inputs = [total for total in head if total is not None], [table.tensor for table in tables]
+            with self._record_failure():
+                results = torch.autograd.grad(outputs, inputs, retain_graph=True, allow_unused=True)
+                gradients.update(zip(tables, results, strict=True))
+        return [(table, table.find_rows(gradient)) for table, gradient in gradients.items()]
 
     @contextlib.contextmanager
     def _record_failure(self) -> Iterator[None]:
@@ -341,17 +351,22 @@ def _split_records(batch: ObservedBatch, indices: list[int]) -> list[_Record]:
         return []
     shapes = tuple(leaf.shape[1:] if has_records(leaf) else None for leaf in batch.leaves)
     columns = [leaf[indices].split(1) if has_records(leaf) else [leaf] * len(indices) for leaf in batch.leaves]
-    signature = str((id(batch.function), batch.structure, shapes))
-    return [_Record(signature, batch.function, batch.structure, list(leaves)) for leaves in zip(*columns, strict=True)]
+    signature = str((id(batch.function), batch.structure, batch.is_announced, shapes))
+    rows = map(list, zip(*columns, strict=True))
+    return [_Record(signature, batch.function, batch.structure, batch.is_announced, leaves) for leaves in rows]
 
 
-def _sum_scores(records: list[_Record]) -> torch.Tensor:
-    """A single record is repeated, since a module may squeeze the dimension of the batch."""
-    _, function, structure, _ = records[0]
+def _sum_scores(records: list[_Record]) -> list[torch.Tensor]:
+    """Return the sum of each head, or only of the first if the labels were inferred from it.
+
+    A single record is repeated, since a module may squeeze the dimension of the batch.
+    """
+    _, function, structure, is_announced, _ = records[0]
     columns = zip(*(record.leaves for record in (records if len(records) > 1 else 2 * records)), strict=True)
     arguments, keywords = tree_unflatten([torch.cat(c) if has_records(c[0]) else c[0] for c in columns], structure)
     with use_evaluation_mode(function) if isinstance(function, torch.nn.Module) else contextlib.nullcontext():
-        scores = find_scores(call_uncompiled(functools.partial(function, *arguments, **keywords)))
-    if scores is None or len(scores) != max(2, len(records)):
+        heads = list_scores(call_uncompiled(functools.partial(function, *arguments, **keywords)))
+    if not heads or len(heads[0]) != max(2, len(records)):
         raise ValueError("the result has no differentiable score for each record")
-    return compute_log_odds(scores).float().sum()
+    heads = [scores for scores in heads if len(scores) == len(heads[0])] if is_announced else heads[:1]
+    return [compute_log_odds(scores).float().sum() for scores in heads]
