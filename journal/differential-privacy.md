@@ -227,6 +227,18 @@ An hour of 1,200 trainers with their own noise takes over 2 hours of one core, a
 `benchmarks/private_cluster.toml` ran the first 150 s of the default lifetime on real processes (seed 9921, three loaded cores). Promises 1, 2, 3 and 5 held, with commit gaps of at most 4.4 s.
 AUPRC was 66.9 without an attack and **56.2** with `sign_flip`, and both still rose.
 
+## The pause, as an operator sees it
+
+Two `volary train` processes ran a lifetime of 50 s on a real store. One was killed, restored from a copy during and after the lifetime, and started with an empty directory. None of that
+gave time back, and no version followed the lifetime. The test found four other faults, all fixed:
+
+- `status` said only that updates were missing, and the trainer's log had no date. A trainer with a pending update logs nothing, so the store names the pause from the roster's policy.
+- The Opacus loop waited for the next partition without a message.
+- A `--start-time` with the wrong year was accepted. It cannot be changed, so the first partition, with nearly all records, would never have trained.
+- The first claim's discard showed every trainer as `failing` until the first lifetime.
+
+Health stays critical between lifetimes, since no version commits.
+
 ## Decision
 
 It is off by default everywhere. It costs over 2 points at 1,200 trainers and at small ones, trains only one hour in 90 days, and turns off federated evaluation.

@@ -56,6 +56,21 @@ def test_record_joins_the_first_partition_that_begins_after_its_day_and_the_labe
     assert (start_times / SECONDS_PER_DAY).tolist() == [10, 10, 10, 40, 40, 70]
 
 
+@pytest.mark.parametrize(
+    ("start_time", "expected_text"),
+    [
+        (-200 * SECONDS_PER_DAY, "until 1970-01-01T00:00:00+00:00"),
+        (-1, "until 1970-01-01T00:00:00+00:00"),
+        (0, "no record is in the current partition"),
+        (3599, "until 1970-04-01T00:00:00+00:00"),
+        (90 * SECONDS_PER_DAY, "no record is in the current partition"),
+        (91 * SECONDS_PER_DAY, "until 1970-06-30T00:00:00+00:00"),
+    ],
+)
+def test_pause_names_the_start_of_the_next_lifetime(start_time, expected_text):
+    assert expected_text in Claim(create_policy(0, 3600), start_time, 5).describe_pause()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="updates without signal would let attackers steer")
 def test_trainer_with_new_records_has_work_between_two_lifetimes():
     policy = create_policy(label_delay_days=0)

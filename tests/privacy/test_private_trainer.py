@@ -30,6 +30,7 @@ from volary.fraud.model.network import FraudModel, encode_specification
 from volary.integrations.opacus import PrivateOptimizer
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.monitoring import TrainerReport
 from volary.protocol.privacy import SECONDS_PER_DAY, PrivacyPolicy
 from volary.protocol.roster import Parameters
 from volary.trainer import events
@@ -90,6 +91,31 @@ def test_roster_stops_updates_without_a_claim_and_discards_their_work(cluster, c
 def test_policy_with_mostly_noise_in_its_updates_is_refused(fields):
     with pytest.raises(msgspec.ValidationError, match=next(iter(fields))):
         msgspec.convert(msgspec.structs.asdict(POLICY) | fields, PrivacyPolicy)
+
+
+def test_ended_first_lifetime_is_refused_and_status_names_a_later_one(cluster, tmp_path):
+    save_config(admin_path := tmp_path / "admin.toml", cluster.get_client_config(cluster.admin_id))
+    command = "consortium", "require-privacy", admin_path, "--start-time"
+    with pytest.raises(InputError, match="first lifetime has ended"):
+        run_command(*command, "2020-03-01T09:00:00Z")
+    run_command(*command, "2200-03-01T09:00:00Z")
+    expected = "privacy policy pauses training until 2200-03-01T09:00:00+00:00"
+    poll_until(lambda: expected in json.loads(run_command("status", admin_path, "--json"))["explanation"])
+
+
+def test_policy_can_be_closed_after_its_first_lifetime(cluster, tmp_path):
+    require_privacy(cluster, POLICY)
+    save_config(admin_path := tmp_path / "admin.toml", cluster.get_client_config(cluster.admin_id))
+    run_command("consortium", "require-privacy", admin_path, "--close")
+    poll_until(lambda: "policy is closed" in json.loads(run_command("status", admin_path, "--json"))["explanation"])
+
+
+def test_trainer_that_waits_for_its_first_lifetime_reports_no_failing_work(cluster):
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        trainer.claim_budget()
+        trainer.set_data_problem("no_records")
+        report = msgspec.json.decode(trainer._session.shared.health.encode_report(), type=TrainerReport)
+    assert report.data_problem == "no_records" and report.recent_discard_count == 0
 
 
 def test_roster_can_only_tighten_the_policy(cluster):
@@ -308,6 +334,22 @@ def test_opacus_takes_shorter_steps_on_a_later_partition(linear_cluster, age_day
         optimizer.step()
         assert model.weight.abs().median().item() == pytest.approx(expected_step, rel=1e-3)
     assert adam.param_groups[0]["lr"] == 0.01
+
+
+def test_opacus_reports_a_pause_until_the_lifetime_begins(linear_cluster, clock, monkeypatch, caplog):
+    def begin_lifetime(problem):
+        problems.append(problem)
+        clock.now += 1
+
+    model, problems = torch.nn.Linear(2000, 1, bias=False), []
+    config = create_trainer_config(linear_cluster, privacy=create_policy(clock.now + 0.5))
+    with TorchTrainer(config, model) as trainer:
+        monkeypatch.setattr(trainer, "set_data_problem", begin_lifetime)
+        clock.now += 0.1
+        sgd = torch.optim.SGD(model.parameters())
+        optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=1, step_seconds=0.09)
+        assert next(optimizer.iterate_batches([1], fraud_rate=1, legitimate_rate=1)).tolist() == [0]
+    assert problems == ["no_records", None] and caplog.text.count("pauses training until") == 1
 
 
 def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluster):

@@ -288,13 +288,20 @@ def require_privacy(
     options |= {"partition_days": partition_days, "label_delay_days": label_delay_days}
 
     def set_policy(roster: Roster, _: str) -> Roster:
-        fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=datetime.datetime.now(datetime.UTC)))
+        now = datetime.datetime.now(datetime.UTC)
+        fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=now))
         fields |= {name: value for name, value in options.items() if value is not None}
         fields["is_closed"] |= close
         try:
-            return replace(roster, privacy=msgspec.convert(fields, PrivacyPolicy))
+            policy = msgspec.convert(fields, PrivacyPolicy)
         except msgspec.ValidationError as error:
             raise InputError(f"privacy policy: {error}") from error
+        if not roster.privacy and (now - policy.start_time).total_seconds() >= policy.lifetime_seconds:
+            raise InputError(
+                f"--start-time is {start_time}, so the first lifetime has ended and its records would never train:"
+                " pass a later time, or omit the option"
+            )
+        return replace(roster, privacy=policy)
 
     _apply_edit(config, timeout, set_policy)
 

@@ -1,6 +1,7 @@
 """DP-SGD with Opacus, within the trainer's privacy budget (`volary[opacus]`, docs/privacy.md)."""
 
 import contextlib
+import logging
 import math
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -21,6 +22,8 @@ from volary.trainer.torch_modules import find_tensors
 
 MAX_STEP_SECONDS = 20.0
 """A trainer must have work when the store asks for it."""
+logger = logging.getLogger(__name__)
+
 _POLL_SECONDS = 0.05
 
 
@@ -70,7 +73,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
         rates = np.where(np.ravel(labels) == 1, fraud_rate, legitimate_rate)
         record_times = np.full(len(rates), np.nan) if times is None else _convert_times(times, len(rates))
         self._trainer.pin_time_settings({"times": "None" if times is None else "an array"})
-        start_times = None
+        start_times, is_paused = None, False
         while True:
             claim = self._wait_for_claim()
             if start_times is None:
@@ -81,7 +84,14 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
                         self._trainer.submit()
                     self._trainer.flush()
                     return
+                if not is_paused:
+                    logger.warning("%s; see docs/privacy.md", claim.describe_pause())
+                    self._trainer.set_data_problem("no_records")
+                is_paused = True
                 continue
+            if is_paused:
+                is_paused = False
+                self._trainer.set_data_problem(None)
             self.noise_multiplier = compute_noise_multiplier(
                 claim.policy, claim.share, max(fraud_rate, legitimate_rate)
             )

@@ -54,6 +54,13 @@ class Claim:
         earliest_time = self.start_time + self.seconds - self.policy.lifetime_seconds
         return (earliest_time <= start_times) & (start_times <= self.start_time)
 
+    def describe_pause(self) -> str:
+        """Return why `select_records` is empty. A claim that crosses either end of a lifetime reads no record."""
+        cause = self.policy.describe_pause(self.start_time) or self.policy.describe_pause(
+            self.start_time + self.seconds
+        )
+        return cause or "training pauses, since no record is in the current partition of the privacy policy"
+
 
 class Ledger(msgspec.Struct, frozen=True):
     policy: PrivacyPolicy

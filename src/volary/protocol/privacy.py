@@ -39,6 +39,20 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def lifetime_seconds(self) -> float:
         return self.lifetime_hours * SECONDS_PER_HOUR
 
+    def find_pause_end(self, now: float) -> datetime.datetime | None:
+        """Return the start of the next lifetime, or None during one. `now` is in Unix seconds."""
+        count, seconds = divmod(now - self.start_time.timestamp(), self.partition_days * SECONDS_PER_DAY)
+        if count >= 0 and seconds < self.lifetime_seconds:
+            return None
+        return self.start_time + datetime.timedelta(days=self.partition_days * max(0, count + 1))
+
+    def describe_pause(self, now: float) -> str | None:
+        if self.is_closed:
+            return "the privacy policy is closed, so this model trains no more"
+        if (end_time := self.find_pause_end(now)) is None:
+            return None
+        return f"the privacy policy pauses training until {end_time.isoformat(timespec='seconds')}"
+
     def is_as_strict_as(self, other: Self) -> bool:
         return self.epsilon <= other.epsilon and self.delta <= other.delta
 

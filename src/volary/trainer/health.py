@@ -31,7 +31,10 @@ class TrainerHealth:
     def set_data_problem(self, problem: str | None) -> None:
         if problem is not None and problem not in list(DataProblem):
             raise InputError(f"problem is {problem!r}, expected None or one of {', '.join(DataProblem)}")
-        self._data_problem = None if problem is None else DataProblem(problem)
+        with self._lock:
+            self._data_problem = None if problem is None else DataProblem(problem)
+            if self._data_problem is DataProblem.NO_RECORDS:  # No merge can end the count, perhaps for months.
+                self._recent_discard_count = 0
 
     def observe_event(self, event: Event) -> None:
         if isinstance(event, RefusalEvent) and event.reason not in _RETRIED_REFUSALS:

@@ -160,6 +160,8 @@ class StatusReporter:
             explanation += f"; {len(view.unreachable_ids)} more wait for an unreachable replica that holds them"
         if trainer_count < buffer_size:
             explanation += f"; the roster has only {trainer_count} trainers, so add trainers or lower buffer_size"
+        elif (policy := self.membership.roster.privacy) and (pause := policy.describe_pause(time.time())):
+            explanation += f"; {pause}"
         elif self.pacing.is_starving:
             explanation += "; any trainer that is running is asked for its partial work"
         return "updates", explanation

@@ -72,7 +72,7 @@ def _run_step(
         return is_paused
     if not len(dataset := records.select_records(claim)):
         if not is_paused:
-            logger.warning("training pauses until the privacy lifetime of the next partition; see docs/privacy.md")
+            logger.warning("%s; see docs/privacy.md", claim.describe_pause())
         trainer.set_data_problem("no_records")
         trainer.stop_event.wait(_REFRESH_SECONDS)
         return True
