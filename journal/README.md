@@ -38,6 +38,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Reversal and dominance](reversal.md)
 - [An independent search against reversal and dominance](independent-search-reversal.md)
 - [Only responses repay a penalty](repayment.md)
+- [An independent search against repayment and the turn test](independent-search-responses.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
 - [The response test, and bounded scores](response-test.md)
@@ -72,6 +73,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 ## Speed and scale
 
 - [Where the time goes](where-the-time-goes.md)
+- [The time of a version and of an acknowledgement](version-latency.md)
 - [Sharding the payloads and the step](sharding.md)
 - [The throughput of a storage node, and the step after two failures](storage-throughput.md)
 - [The step on slices](sliced-step.md)

@@ -250,15 +250,17 @@ def test_figures_of_a_score_column_do_not_depend_on_its_offset_or_on_the_held_ou
     assert metrics["daily_precision"]["value"] == pytest.approx(0.43, abs=0.07)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
 def test_perfect_score_has_full_precision_at_one_alert_per_day(directory, tmp_path):
     """Each day has 432 records and exactly one fraud."""
     labels = np.arange(100_000) % 432 == 0
     columns = generate_columns(1, ["common"], len(labels)) | {"is_fraud": labels, "current": labels.astype(float)}
     pq.write_table(pa.table(columns), tmp_path / "bank.parquet")
     arguments = ["compare", tmp_path / "bank.parquet", directory / "shared", "--score-column", "current", "--json"]
-    metrics = json.loads(run_command(*arguments, "--alerts-per-day", "1", *TIME_OPTIONS))["models"]["column current"]
-    assert metrics["daily_precision"]["high"] > 0.9
+    arguments += ["--alerts-per-day", "1", *TIME_OPTIONS]
+    with pytest.raises(InputError, match="--training-data"):
+        run_command(*arguments)
+    report = json.loads(run_command(*arguments, "--training-data", directory / "bank.parquet"))
+    assert report["models"]["column current"]["daily_precision"]["value"] > 0.9
 
 
 @pytest.mark.parametrize("has_training_data", [False, True])

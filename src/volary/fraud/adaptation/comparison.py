@@ -36,6 +36,8 @@ from volary.protocol.errors import InputError
 T = TypeVar("T", bound=np.floating)
 
 BASELINE_NAME = "own LightGBM"
+_MIN_HOLDOUT_DAILY_ALERT_COUNT = 100
+"""Half of each day's records understates the precision at k by up to 0.4 / sqrt(k)."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,12 @@ class Comparison(msgspec.Struct, frozen=True):
 
 def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: ComparisonOptions) -> Comparison:
     """The baseline has the columns of the first model."""
+    if not options.training_path and options.daily_alert_count < _MIN_HOLDOUT_DAILY_ALERT_COUNT:
+        raise InputError(
+            f"--alerts-per-day is {options.daily_alert_count}, but a holdout has half of each day's records, which"
+            f" understates the precision below {_MIN_HOLDOUT_DAILY_ALERT_COUNT} alerts;"
+            " pass the earlier records as --training-data"
+        )
     schema, rng = next(iter(scorers.values())).schema, np.random.default_rng(0)
     data = LocalData(msgspec.structs.replace(config, path=options.training_path or config.path), schema, rng)
     training_records = sample_records(data, schema, rng)
