@@ -2,6 +2,34 @@
 
 ## Release 0.8.0
 
+The question: do promises 1 to 5 hold with the final rule and storage nodes? Two runs of 3bdd73d3 on the fresh seed 9951 differ only in whether the 120 attackers flip their signs.
+[where-the-time-goes.md](where-the-time-goes.md) has the machines and the phases, and [docs/performance.md](../docs/performance.md#full-size) the main figures. Neither history broke a promise, and no node exited by itself.
+
+| Promise 4 | `sign_flip` | Honest | Loss in points |
+|---|---|---|---|
+| AUPRC: last version; mean from 200 to 262 s | 0.707; 0.702 | 0.712; 0.705 | 0.5; 0.3 |
+| Balanced accuracy, likewise | 0.921; 0.920 | 0.922; 0.921 | 0.1; 0.1 |
+| AUPRC at the 180 banks without attackers | | | 0.8 on average, and up to 6.6. 32 banks lose over 2, and 4 gain over 2 |
+
+The attackers sent 12% of the updates, and up to a fifth of a buffer. No run had them absent. A bank's figure rests on 200 frauds, and no second honest run shows its noise.
+
+| Fault | Longest commit gap: `sign_flip`, honest | Acknowledgement p99 on fast links |
+|---|---|---|
+| One replica killed | 3.8 s, 3.9 s | 1.3 s, 1.2 s |
+| 60 trainers killed | 3.3 s, 3.9 s | 0.6 s, 1.0 s |
+| One storage node killed | 3.4 s, 4.0 s | 0.6 s, 0.8 s |
+| One replica's clock 1 h ahead, then another's 1 h behind, 22 s each | 3.3 s, 3.2 s | 0.7 s, 0.8 s |
+| Two replicas killed | 4.3 s, 3.2 s | 0.8 s, 0.6 s |
+| Power loss at all five replicas and six storage nodes, at 263 s and 268 s | 56 s, 40 s | No sample, 31 s |
+
+The power loss came late, so the trainers had stopped at 300 s before the next commit. The report ends a gap there, and says 38 s and 33 s. From the restart of a majority, the gaps were 45 s and 31 s.
+In the longer one, the replicas waited for the fifth until 289 s, as they must after all went down. They voted at 296 s and were ready at 307 s. One then deferred 32 updates that it could not read yet,
+which left version 98 empty at 313 s. Version 99 merged at 318 s, and no acknowledged update was lost. A power loss at the replicas alone cost 25 s in another run.
+
+**Found in the test bed:** the new samples of a machine with a wrong clock would have dated its next outage an hour late. They no longer order other events.
+
+## Before release 0.8.0, with 896 hidden units
+
 The question: do the time to 80% of central and the promises hold with 1,200 real trainers at 50M parameters, also through a power loss
 and a wrong clock at replicas? The trainers need 1.1 TB of memory, so one machine cannot answer it. Five small machines first show whether
 a launcher resumes after a real power loss and a real clock step, which network namespaces cannot.

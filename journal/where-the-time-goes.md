@@ -3,27 +3,38 @@
 The question: which phase of the main job takes the time to 80% of central, and how far is that from the hardware's limit?
 The 1,200 trainers need over 1 TB of memory, so one machine cannot answer it.
 
+| Code | Seed | Attack | Holds 80% | Versions until then | Limit | Times the limit | Attackers' mean weight until then |
+|---|---|---|---|---|---|---|---|
+| [d0c1b2db](#commit-d0c1b2db-with-10-sign-flippers) | 9950 | `sign_flip` | 197 s | 47 | 14.4 s | 13.7 | 0.73 |
+| 79459211 with a first form of the [table's limit](table-step.md) | 9950 | `sign_flip` | 56 s | 20 | 14.4 s | 3.9 | 0.10 |
+| 3bdd73d3 | 9950 | `sign_flip` | 54 s | 20 | 14.4 s | 3.7 | 0.06 over 100 s |
+| [3bdd73d3](#commit-3bdd73d3-with-10-sign-flippers) | 9951 | `sign_flip` | 61 s | 22 | 16.9 s | 3.6 | 0.05 |
+| 3bdd73d3 | 9951 | None | 55 s | 21 | 16.9 s | 3.3 | |
+
+Each row is one run, and these are all of them. The first guided the changes, so only seed 9951 is fresh. The aim of twice the limit is missed.
+
 ## Method
 
-`scenarios/full_size.toml`, seed 9950, on 54 virtual machines of 8 cores: five replicas, six storage nodes, one observer, and 42 machines for the 1,200 trainers
+`scenarios/full_size.toml` on 54 virtual machines of 8 cores: five replicas, six storage nodes, one observer, and 42 machines for the 1,200 trainers
 of 300 banks. Links have 2 to 1,000 Mbps, and round trips 60 ms to the banks and about 2 ms within the store. The model has 50M parameters and 128 hidden units.
 A replica is killed at 45 s, 60 trainers at 70 s and a storage node at 95 s, each for 30 s. The machines' speeds differ by up to a factor of 2, and a tunnel on the same cores carries their traffic.
 
 `volary testbed times DIR` prints the figures, and [docs/testbed.md](../docs/testbed.md#where-the-time-goes) defines them. They cover the run up to the target.
 "Done" counts from a version's seal: the time at which 50%, 90% and all of its participants had finished the phase, as the median over the versions. For the start it counts from the run's start.
 
-Central is 0.718 with the test bed's default rate, so the target is 0.574. It was trained anew, since the model had 896 hidden units when seed 9550 gave 0.731.
+Central is 0.718 for seed 9950 and 0.742 for 9951, with the test bed's default rate, so the targets are 0.574 and 0.594. The earlier baseline of seed 9550 had 896 hidden units, and was not reused.
 
 ### The limit
 
-**For the whole job: 14.4 s.** `python -m benchmarks.yardstick scenarios/full_size.toml --target-auprc 0.574 --step-count 90` trains on the pool with one batch of every trainer per step, 153,600 records,
-at the trainers' mean rate of 4.25 steps a second. It holds the target from step 61. Adam's rate of 0.015 was the best of four: 0.025 needed 65 steps, 0.04 over 60, and 0.1 diverged.
+**For the whole job: 16.9 s,** and 14.4 s for seed 9950. `python -m benchmarks.yardstick scenarios/full_size.toml --target-auprc 0.594 --step-count 110` trains on the pool with one batch of every trainer per step, 153,600 records,
+at the trainers' mean rate of 4.25 steps a second. It holds the target from step 72, or 61. Adam's rate of 0.015 was the best that was tried: 0.025 needed 77 and 65 steps,
+and on seed 9950, 0.04 needed over 60 and 0.1 diverged. A better optimizer would lower this limit.
 
 **For one version: 0.3 s** at the median link of 43 Mbps, from the end of local work until a bank holds the result. It is counted, not measured:
 
 | Part | Seconds | From |
 |---|---|---|
-| Encoding | 0.03 | The fused kernel on 50M values |
+| Encoding | 0.03 | A fused pass over 50M values |
 | Upload | 0.04 | Half a round trip, and 32 KB |
 | Seal, 11 rounds of the step, commit | 0.03 | 15 round trips within the store |
 | The step's arithmetic | 0.09 | 1.5 s on one core, in three copies, on the storage nodes' 48 cores |
@@ -40,7 +51,7 @@ A bank at 2 Mbps needs 2.1 s for that delta, and 0.5 s to upload the updates of 
 | Start, until the first acknowledgement | 1.73 | 2.45 | 3.96 | 1.73 | 3.48 | More work: 83% of the slowest tenth are attackers, which encode twice |
 | Local work | -2.00 | -0.60 | -0.13 | 9.84 | 10.57 | The submit interval of 9.6 s ends it for nearly all |
 | Encode | -1.57 | -0.36 | -0.02 | 0.16 | 2.48 | More work: 90% are attackers. Honest trainers take 0.14 s, and 1.25 s at p99 |
-| Upload and acknowledgement | -1.32 | -0.09 | 0.21 | 0.26 | 1.10 | Slow links, 10 Mbps at the median. Of the slowest 1%, 78% are in the first 10 s; the very last were killed |
+| Upload and acknowledgement | -1.32 | -0.09 | 0.21 | 0.26 | 1.10 | Slow links, 10 Mbps at the median. Of the slowest 1%, three quarters are in the first 10 s; the very last were killed |
 | Wait for the seal | 0 | 0 | 0 | 1.21 | 6.86 | Waiting for others: the first of the K = 480 updates after a burst |
 | Step | 1.42 | 1.46 | 1.48 | 1.44 | 2.44 | A slower machine: those replicas lost 26% of their CPU time to other tenants, against 13% |
 | Certify and commit | 1.60 | 1.60 | 1.60 | 0.12 | 0.23 | The same: 29% against 21% |
@@ -60,3 +71,56 @@ The machines mostly waited, so the three largest avoidable costs are in coordina
 1. **The submit interval.** It assumes updates of 0.55 MB, but an honest one has 32 KB. The store could commit every 1.6 s, and gets a buffer every 4.2 s.
 2. **The attackers kept 73% of their weight** until the target. They had 3% at version 3, 75 to 90% from version 5 to 41, and under 20% only from version 57.
 3. **The trainers kept their common phase for 150 s.** All submitted in the first 2 s, and each timer counts from the last update. Versions came in pairs every 10 s, both from the same base.
+
+## Commit 3bdd73d3, with 10% sign flippers
+
+**61 s and 22 versions, or 3.6 times the limit.** A version takes 2.8 s. The median phases from encoding to a bank's copy sum to 3.9 s, still 13 times their limit.
+The store's machines lost 40% of their CPU time to other tenants, against 8 to 13% in the first run, so the two tables do not show a gain or loss of the store's code.
+
+| Phase, in seconds | 50% done | 90% done | Last done | Median | p99 | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start, until the first acknowledgement | 2.56 | 3.22 | 5.38 | 2.56 | 3.91 | More work: 82% of the slowest tenth are attackers |
+| Local work | -1.72 | -0.60 | -0.19 | 6.20 | 9.61 | The submit interval of 6 s ends it. The interval after the start lasts up to 1.5 times as long |
+| Encode | -1.49 | -0.44 | -0.08 | 0.13 | 2.05 | More work: 62% are attackers. Honest trainers take 0.12 s, and 1.6 s at p99 |
+| Upload and acknowledgement | -1.02 | 0.02 | 0.35 | 0.44 | 2.11 | Waiting for others: over 90% of the slowest 1% are in the first 10 s, when 1,077 updates arrive within 2 s |
+| Wait for the seal | 0 | 0 | 0 | 1.01 | 3.03 | Waiting for others: the first of the K = 480 updates |
+| Step | 1.50 | 1.53 | 1.56 | 1.52 | 2.16 | Not found. Their machines lost 41% of their CPU time, against 37% |
+| Certify and commit | 1.75 | 1.75 | 1.75 | 0.15 | 0.41 | A slower machine: the last signer's lost 56% on average |
+| Delivery of the head | 1.96 | 2.43 | 2.99 | 0.19 | 1.31 | Not found. They are no killed trainers or slow links, and over half of the slowest 1% are between 20 and 30 s |
+| Delivery of the delta | 2.43 | 3.04 | 4.13 | 0.48 | 1.87 | Slow links, 3 Mbps at the median, for 0.34 MB |
+| Apply, in the training loop | 4.18 | 6.35 | 11.40 | 1.59 | 5.95 | Slow trainers (85%) and attackers (12%), as before |
+
+| Share of the time | Cores | Computing | On disk | Sending | Receiving | Waiting, and for what |
+|---|---|---|---|---|---|---|
+| Honest trainer | 0.07 | 9% | 0% | 2% | 8% | The loop sleeps 92% to keep its step rate, and never waits for an outcome. It encodes 3.7%, trains 1.6%, loads 1.1%, and hashes 1.5% for the test bed |
+| Attacker | 0.25 | 27% | 0% | 3% | 10% | 75% for its outcome |
+| Replica | 1.25 | 84% | 31% | 3% | 4% | 34% of the time no buffer is sealed, because K updates are missing. The event loop is 53% busy |
+| Storage node | 1.27 | 82% | 36% | 11% | 6% | The same. The event loop is 33% busy |
+
+"Computing" and "on disk" mean that at least one of the node's threads was, so they overlap, and a runnable thread of a descheduled machine counts as computing.
+
+### What changed
+
+The changes went in together, so these runs do not give each one's gain in seconds. [table-step.md](table-step.md) has the simulator's figures for the rule and the interval.
+
+| Change | Its own measure | Before | After |
+|---|---|---|---|
+| A submit interval of 6 s instead of 9.6 s | Seconds per version, once the trainers are spread | 3.8 | 2.7 |
+| A late update restarts the timer with the trainer's random share | Submits in a second, from 10 to 60 s | 0 to 642 | 101 to 266 |
+| The filter catches sign flippers in the first descent; a limit on each table row's step | Versions to 80%, seed 9950 | 47 | 20 |
+
+The timer's rule also applies after an outage. After a power loss at all replicas, in the second run, the rate was 38 to 305 a second from the fifth second on.
+
+**Wrong guess:** that the burst of the start was the cost. It gives two versions within 7 s. The cost was that the trainers stayed aligned afterwards.
+The burst itself comes from the test bed, whose trainers connect a minute early, and it remains: the times exclude starting the processes and loading the model.
+
+### What stands in the way
+
+- **The number of sequential rounds times their length.** The target takes 22 versions, or about ten updates of each trainer. Twice the limit would need a version every 1.5 s.
+- **The step's latency.** From seal to commit takes 1.3 to 1.9 s, depending on the machines, and the next seal waits for the commit. So no interval gives much less than 30 to 40 s.
+  The arithmetic is 0.09 s if it is spread over all cores, but its 11 rounds are sequential, and a storage node used 1.3 of its 8 cores on average.
+- **The submit interval** is the present limit: no buffer is sealed for 28 to 49% of the time. At 200 updates a second a replica's event loop is 53 to 62% busy, so it could take little more than 300.
+- **The slowest banks.** A delta's budget is half of their downlink, so shorter versions have smaller deltas.
+
+The tail is no limit, because no version waits for a particular trainer. In the run of 3bdd73d3 on seed 9950, one machine's disk stalled for 51 s, and 26 trainers spent that time in `submit`
+with 100% of the samples on disk. That run was the fastest.
