@@ -146,3 +146,35 @@ storage nodes, updates and submit intervals.
 | A starving store's smaller update is tested with a long submit interval | As strict: `test_submit_interval.py` has the short one |
 | Shorter chains in the archive's tests, and at least three copies of a slice instead of exactly three | The same faults and assertions. A fourth copy is allowed while nodes leave |
 | New routes in the access and halt tests; a halt keeps its pins | Additions, and a stricter expectation |
+
+## Fifth review, before release 0.8.0
+
+Another reviewer (a model), who wrote none of them, read every removed or changed line in `tests/` from b680ace6 to f2010cd5, and all changes of
+`test_normalized_step.py`. It read the diffs, and mutated no code.
+
+Still less strict than at b680ace6:
+
+| Test | Change | What remains of the earlier limit |
+|---|---|---|
+| `false_positives` of the largest bank | A loss of 10 points instead of 2 | A strict expected failure |
+| A trigger backdoor under the default rule | 25 points of recall instead of 10 | The same |
+| The only bank with a pattern | A weight of 0.5 instead of 0.7. The earlier limit [held on one seed](table-step.md) | The same, on three seeds |
+| Former sign flippers, and a trainer with private coordinates, regain their weight | After 100 rounds instead of 25, and 210 versions instead of 70 | The same |
+| An unopposed group, and a lone trainer with a mild opposition, keep their trust | No passing test | The same |
+| `new_pattern` in `test_no_steady_request_keeps_a_trainer_excluded` | Removed. It would fail, with a weight of 0.055 against 0.1 | Nothing: a push that ignores the model now [stays excluded](repayment.md). `test_only_responses_repay_a_penalty` has the honest case |
+| A steady push is never rejected; a first suspension is short and a relapse is long | Removed with their mechanisms | Nothing |
+| Honest trainers beside an opposed minority | Their mean weight is checked, instead of each one's penalty | Nothing |
+| `tests/storage/conftest.py` sets `MIN_SLOW_SECONDS` to an hour | No test there replaces a slow node at the real 5 s | `test_a_slow_node_is_replaced_for_its_slices` uses 0.05 s, and `storage_faults.toml` the real value |
+
+Five limits had been loosened and are restored: the late sign flipper, the numeric trigger, the framed trainer's weight, the pausing attacker, and a mildly opposed group.
+
+| Other change | Verdict |
+|---|---|
+| `test_a_node_whose_reads_fail_is_asked_last` disables `is_overdue` | As strict: the late heartbeat has its own test |
+| The storage nodes' role test offers the ALPN name for `/v1/storage/` | As strict. It omits the gateway's new route, which only closes the connection |
+| `test_normalized_step.py` expects other rates | They follow the new schedule, with the same tolerance. The final rates are an addition |
+| A replica that restarts while the nodes are unreachable first waits for `ready` | Stricter: it was an expected failure |
+| The interleaving test advances the chain from local reads | Stricter: its views can be older |
+| A restore's read-error test stops retention; an etcd test crashes only after an applied step; the false step runs before the honest ones | As strict: each removes a race, and keeps its assertions |
+| A penalty's evidence is the larger of two fields; rare entries are scaled by 2^-7; an expected failure's attackers claim 200 frauds | The same limits. The earlier count of 50 is now a passing test |
+| Tests for processes of release 0.6.0 | Removed with that code |
