@@ -149,7 +149,7 @@ storage nodes, updates and submit intervals.
 
 ## Fifth review, before release 0.8.0
 
-Another reviewer (a model), who wrote none of them, read every removed or changed line in `tests/` from b680ace6 to f2010cd5, and all changes of
+Another reviewer (a model), who wrote none of them, read every removed or changed line in `tests/` from b680ace6 to 980b31f5, and all changes of
 `test_normalized_step.py`. It read the diffs, and mutated no code.
 
 Still less strict than at b680ace6:
@@ -157,16 +157,16 @@ Still less strict than at b680ace6:
 | Test | Change | What remains of the earlier limit |
 |---|---|---|
 | `false_positives` of the largest bank | A loss of 10 points instead of 2 | A strict expected failure |
-| A trigger backdoor under the default rule | 25 points of recall instead of 10 | The same |
 | The only bank with a pattern | A weight of 0.5 instead of 0.7. The earlier limit [held on one seed](table-step.md) | The same, on three seeds |
 | Former sign flippers, and a trainer with private coordinates, regain their weight | After 100 rounds instead of 25, and 210 versions instead of 70 | The same |
 | An unopposed group, and a lone trainer with a mild opposition, keep their trust | No passing test | The same |
-| `new_pattern` in `test_no_steady_request_keeps_a_trainer_excluded` | Removed. It would fail, with a weight of 0.055 against 0.1 | Nothing: a push that ignores the model now [stays excluded](repayment.md). `test_only_responses_repay_a_penalty` has the honest case |
+| `new_pattern` in `test_no_steady_request_keeps_a_trainer_excluded` | It fails, with a weight of 0.055 against 0.1 | The same. A push that ignores the model now [stays excluded](repayment.md). `test_only_responses_repay_a_penalty` has the honest case |
 | A steady push is never rejected; a first suspension is short and a relapse is long | Removed with their mechanisms | Nothing |
 | Honest trainers beside an opposed minority | Their mean weight is checked, instead of each one's penalty | Nothing |
 | `tests/storage/conftest.py` sets `MIN_SLOW_SECONDS` to an hour | No test there replaces a slow node at the real 5 s | `test_a_slow_node_is_replaced_for_its_slices` uses 0.05 s, and `storage_faults.toml` the real value |
 
-Five limits had been loosened and are restored: the late sign flipper, the numeric trigger, the framed trainer's weight, the pausing attacker, and a mildly opposed group.
+Six limits had been loosened or removed, and are restored: the late sign flipper, the numeric trigger, the framed trainer's weight, the pausing attacker, a mildly opposed group,
+and the trigger backdoor under the default rule. That one holds by its batch seed, and another seed is an expected failure.
 
 | Other change | Verdict |
 |---|---|
