@@ -118,6 +118,36 @@ All peer runs came first, so the systems did not alternate. Each cell has seeds 
 The ratios to the better peer are 0.42, 0.82 and 0.50, so the target of 1/2 is missed on one seed and barely reached on another. By first crossings they are 0.67 to 0.82.
 Volary's first version takes 5 to 6 s, while 60 trainers start on four cores. Neither streams nor 50M parameters were run.
 
+## Release 0.8.0
+
+`1m.toml` at b31e3810, on untuned seeds, with the peers' settings unchanged. Runs took 60 s, and Flower's under attack 90 s. The rows are in the order of the runs, one at a time on five virtual Intel Xeon cores.
+The machine's other 27 cores were partly busy. "Other work" is the mean CPU use of unrelated processes on the five cores, sampled every 2 s.
+
+| Seed, target | System | Holds the target, s | First reaches it, s | Final AUPRC | Updates/s | Cores | Other work, cores |
+|---|---|---|---|---|---|---|---|
+| 9942, 0.644 | Volary | 16.2 | 16.2 | 0.784 | 17.7 | 3.9 | 0.71 |
+| | Flower | 47.5 | 29.3 | 0.694 | 4.6 | 0.9 | 0.09 |
+| | APPFL | 28.5 | 23.3 | 0.710 | 8.6 | 1.5 | 0.12 |
+| 9943, 0.624 | Volary | 13.8 | 13.8 | 0.755 | 18.5 | 3.9 | 0.03 |
+| | Flower | 21.7 | 21.7 | 0.679 | 5.6 | 1.1 | 0.07 |
+| | APPFL | 53.4 | 17.1 | 0.669 | 12.8 | 1.7 | 0.03 |
+| 9944, 0.636 | Volary | 12.3 | 12.3 | 0.785 | 19.0 | 3.7 | 0.01 |
+| | Flower | 23.1 | 23.1 | 0.684 | 5.2 | 1.0 | 0.02 |
+| | APPFL | 16.5 | 16.5 | 0.716 | 12.5 | 1.8 | 0.07 |
+| 9942 | Volary, `sign_flip` | 14.7 | 14.7 | 0.778 | 16.7 | 4.0 | 0.02 |
+| | Flower, `sign_flip` | 84.7 | 60.8 | 0.650 | 3.8 | 1.0 | 0.03 |
+| 9943 | Volary, `sign_flip` | 15.5 | 15.5 | 0.738 | 17.3 | 3.8 | 0.01 |
+| | Flower, `sign_flip` | 35.6 | 35.6 | 0.667 | 4.6 | 1.1 | 0.01 |
+| 9944 | Volary, `sign_flip` | 12.9 | 12.9 | 0.772 | 17.0 | 3.7 | 0.01 |
+| | Flower, `sign_flip` | 31.0 | 31.0 | 0.661 | 4.2 | 1.0 | 0.01 |
+
+Without attackers the ratios to the better peer are 0.57, 0.64 and 0.75, so **the target of 1/2 is missed on every seed**. By first crossings they are 0.70, 0.81 and 0.75. Under attack they are 0.17, 0.44 and 0.42.
+
+- Volary's times are lower than in the previous section, but so are most of the peers', which had shared their cores there. The seeds differ too, so the two tables do not measure a gain.
+- Volary's runs kept 4.3 to 4.8 of the five cores busy, and the peers' at most 2.0. The test bed trains the central baseline beside Volary's run, while the peers read it from a cache. More cores were not tried.
+- Flower has only 10 to 12 evaluated versions per run, so its times have a resolution of 6 to 8 s.
+- Seeds 9942 to 9944 had peer runs of 2 to 12 s beforehand, which checked the environments and filled that cache. APPFL was not run under attack.
+
 ## What the comparison changed in Volary
 
 - At c9d7e5b the 1M ratios were 0.39, 0.52 and 0.58. Both peers gained much from a higher local rate, so it was tried

@@ -78,6 +78,15 @@ trainer or group that is opposed or followed for long loses weight for as long. 
 A step of 480 trained updates at 50M parameters took 3.8 to 4.4 s, against 3.1 to 3.6 s at commit b680ace6, which has no sketch of the progress and no limit on a table row's step. Each ran twice, side by side, on
 an overloaded machine. On a less loaded one, that commit's filter had taken 1.5 s.
 
+The final filter, with `python -m benchmarks.step --parameter-counts 50000000` on a free virtual Intel Xeon core of a busy 32-core machine. Each cell has the minimum, median and maximum of five steps, in seconds.
+The last column is an earlier filter on a less loaded machine. The final filter was not measured on an idle one.
+
+| Workload | First run | Second run | Earlier filter |
+|---|---|---|---|
+| `trained` | 3.79, 3.88, 4.28 | 3.44, 3.78, 4.05 | 1.5 to 1.6 |
+| `uniform` | 4.66, 4.79, 5.22 | 4.27, 4.53, 4.64 | 2.4 to 2.6 |
+| `dense` | 5.29, 5.67, 6.69 | 6.46, 6.65, 6.80 | 3.5 to 3.7 |
+
 ## With the final optimizer
 
 On seed 9603, 1,500 s of `label_flip` cost 5.0 points, and `sharded_ascent` none. Among 24 real trainers of six banks, two sign flippers from the start cost 1.4 points in 150 versions, instead of 4.

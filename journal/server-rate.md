@@ -112,6 +112,14 @@ The objective is not the limit: one optimizer on the federation's weights and ba
 
 So each bank's own Adam costs 5%, which the step cannot undo, and the rest is conditioning, which flattening repairs only when the mean has no delay. The SDK would have to send gradients instead of the optimizer's steps. That is not built.
 
+The final rule (b31e3810) on the untuned seed 9945, with 24 trainers for 900 s and `learning_rate=0.003`. The seeds differ, so the rows do not measure a gain.
+
+| Model | Record counts | Central | Holds 80% | Share after 300 s | After 900 s | Before the last changes of the rule |
+|---|---|---|---|---|---|---|
+| `mlp` | No | 72.4 | Never | 69.3% | 76.4% | 67.4% on seed 9452 |
+| `mlp` | Yes | 72.4 | Never | 72.6% | 78.6% | 72.8% on seed 9452, 88.2% on seed 940 |
+| `residual` | Yes | 74.4 | 677 s | 69.9% | 81.9% | 86.6% on seed 940 |
+
 ## Untuned seeds
 
 100 trainers without record counts for 1,800 s, one run each: seconds to hold 80%, and the final share of central. All columns have the same filter.

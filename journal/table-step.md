@@ -117,6 +117,16 @@ The means are the same at an absolute AUPRC of 0.65. With 1,200 simulated traine
 
 With 1,200 real trainers and sign flippers, these changes (with the constant limit) and the filter's together lowered the time from 197 s to 56 s ([the runs](where-the-time-goes.md)).
 
+## Untuned seeds at 1,200 trainers
+
+Seeds 9450 and 9451 had been used for tuning, so the simulation with record counts and 10% sign flippers was repeated at b31e3810, with one run per cell.
+"0.7.0" is [commit 06fc242](stream-benchmark.md#tuning-and-held-out-data), with `duration_seconds=480 checkpoint_count=24`.
+
+| Seed | Central | Holds 80% | Under 0.7.0 | Ratio | Share of central after 130 s | Under 0.7.0 after 480 s |
+|---|---|---|---|---|---|---|
+| 9940 | 66.6 | 59 s | 210 s | 3.6 | 89.4% | 86.1% |
+| 9941 | 66.1 | 81 s | 394 s | 4.9 | 86.5% | 81.5% |
+
 ## What stands in the way
 
 - **The first versions.** Version 1 has an AUPRC of 0.12 to 0.25, against 0.27 to 0.41 under 0.7.0, whose update is a sum of 32 steps. The curves meet after about eight versions.
