@@ -117,4 +117,5 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Fault testing](fault-testing.md)
 - [Interleaving test: the store's own code on a seeded event loop](interleaving-test.md)
 - [The test bed on separate machines](separate-machines.md)
+- [Independent check of the promises](promise-check.md)
 - [Review of changed tests](test-review.md)
