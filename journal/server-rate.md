@@ -120,6 +120,9 @@ The final rule (b31e3810) on the untuned seed 9945, with 24 trainers for 900 s a
 | `mlp` | Yes | 72.4 | Never | 72.6% | 78.6% | 72.8% on seed 9452, 88.2% on seed 940 |
 | `residual` | Yes | 74.4 | 677 s | 69.9% | 81.9% | 86.6% on seed 940 |
 
+With 100 trainers and no record counts, `mlp` on seed 9946 had 69.7% of central (76.5) after 600 s and **70.6% after 1,800 s**, with a largest fall of 1.0 points. An earlier rule had reached 81.1% on seed 9450.
+Whether the seed or the rule causes that difference was not measured. `gru` was not repeated.
+
 ## Untuned seeds
 
 100 trainers without record counts for 1,800 s, one run each: seconds to hold 80%, and the final share of central. All columns have the same filter.
