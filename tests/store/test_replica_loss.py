@@ -1,6 +1,7 @@
 """Readiness, deletion and deferral while replicas are down or lose their disks."""
 
 import asyncio
+import itertools
 import shutil
 
 import numpy as np
@@ -18,6 +19,7 @@ from volary.store.config import RetentionConfig
 from volary.store.peers.calls import Peers
 from volary.store.retention.inventory import InventoryChecker
 from volary.store.retention.snapshots import Snapshots
+from volary.store.submit.payload_repair import PayloadRepair
 
 pytestmark = pytest.mark.integration
 
@@ -146,6 +148,21 @@ async def test_audit_waits_for_the_first_inventory_until_its_timeout(tmp_path, m
 
         monkeypatch.setattr(admin, "get_status", get_status_and_update_inventory)
         assert await find_durability_problems(admin) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repairing-under-saturation.md")
+async def test_replica_becomes_ready_while_only_new_payloads_are_in_transit(tmp_path, monkeypatch):
+    update_numbers = itertools.count()
+
+    async def list_new_update(_):
+        return {f"update-{next(update_numbers)}"}
+
+    monkeypatch.setattr(PayloadRepair, "list_unfetched", list_new_update)
+    async with Cluster(tmp_path) as cluster:
+        checker = cluster.replicas[0].inventory_checker
+        for _ in range(3):
+            await checker.update_inventory()
+        assert checker.inventory.missing_payload_count == 0
 
 
 async def test_update_whose_only_copy_is_on_a_stopped_replica_is_merged_after_it_returns(tmp_path):
