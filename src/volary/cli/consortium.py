@@ -288,6 +288,11 @@ def require_privacy(
     options |= {"partition_days": partition_days, "label_delay_days": label_delay_days}
 
     def set_policy(roster: Roster, _: str) -> Roster:
+        if not (roster.requires_certificates or roster.privacy):
+            raise InputError(
+                "this store still accepts the updates of release 0.7.0, whose trainers ignore a privacy policy: upgrade"
+                " all members, and run `volary consortium require-certificates` first"
+            )
         now = datetime.datetime.now(datetime.UTC)
         fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=now))
         fields |= {name: value for name, value in options.items() if value is not None}

@@ -122,6 +122,8 @@ class SessionConnection:
         update = create_update(self._member_id, sequence, base_version, rebased_version, payload, layout)
         self._timer.record_update(time.monotonic(), self.trainer_count, len(payload), shared.upload_seconds)
         try:
+            if shared.is_work_private:
+                shared.directory.mark_private_update(update)
             shared.directory.save_outbox(update)
             shared.outbox = update
         except BaseException as error:

@@ -26,6 +26,11 @@ class PrivacyRequiredError(InputError):
     """A privacy policy applies, and the work was not computed with `claim_budget`."""
 
 
+def has_local_policy(config: TrainerConfig) -> bool:
+    """Return whether a policy applies, whatever the roster says."""
+    return config.privacy is not None or (config.state_directory / LEDGER_FILE_NAME).exists()
+
+
 class PrivacyBudget:
     """For the user's thread, while the trainer is open. No time before `now` can be claimed."""
 
@@ -90,6 +95,7 @@ class PrivacyBudget:
             raise InputError("no privacy policy applies: set `privacy` in the trainer's configuration")
         ledger = msgspec.structs.replace(self._ledger or Ledger(policy), policy=policy).skip_time(self._lock_key(now))
         head, was_started, self._is_started = shared.head, self._is_started, True
+        shared.is_work_private = True
         sequence, conflict_count = head.response.last_sequence, shared.conflict_count
         if was_started:
             is_foreign = sequence != self._known_sequence and sequence > self._get_own_sequence()

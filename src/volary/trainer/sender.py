@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import time
 
 import msgspec
@@ -9,8 +10,9 @@ import msgspec
 from volary.client.relay import Relay
 from volary.codec.layout import Layout
 from volary.codec.sparse import DEFAULT_DENSITY, get_max_payload_size
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Outcome, UpdateState
+from volary.protocol.messages import Acknowledgement, Outcome, UpdateState
 from volary.protocol.update import compute_update_id
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
@@ -18,6 +20,8 @@ from volary.trainer.shared import SharedState
 from volary.trainer.starvation import SLOW_UPLOAD_SECONDS
 from volary.trainer.state import Update
 from volary.trainer.submit_interval import REDUCED_DENSITY
+
+logger = logging.getLogger(__name__)
 
 LARGE_UPDATE_SIZE = 2**18
 """Smaller updates cross the slowest link within a second."""
@@ -30,6 +34,10 @@ _PAYLOAD_REASONS = frozenset(
 )
 RESTORED_REJECTIONS = frozenset({"payload_unavailable", "buffer_discarded"})
 """Rejections that say nothing against the work or its age."""
+
+
+class _ForbiddenUploadError(Exception):
+    """A privacy policy applies, and the update has work without noise of which the store has no acknowledged copy."""
 
 
 def _renumber_update(update: Update, sequence: int) -> Update:
@@ -70,6 +78,9 @@ class UpdateSender:
             head_version = self._shared.head.head.version
             try:
                 await self._upload_update(update, is_retry)
+            except _ForbiddenUploadError:
+                await self._withhold_update(update)
+                return
             except RefusalError as error:
                 # A refusal is one replica's word. It must not end an update that a quorum has saved.
                 if error.reason is Reason.UPDATE_PENDING or not await self._is_saved(update):
@@ -82,6 +93,21 @@ class UpdateSender:
                 await self._finish_update(update, outcome)
             is_retry = False
 
+    async def _withhold_update(self, update: Update) -> None:
+        """An upload from before the policy may have arrived, so the update is dropped only if it needs another."""
+        if await self._is_saved(update) and (outcome := await self._wait_for_outcome(update, -1)) is not None:
+            self._shared.last_sequence = max(self._shared.last_sequence, update.header.sequence)
+            await self._finish_update(update, outcome)
+        else:
+            logger.warning("dropping update %s: it has no noise, and a privacy policy now applies", update.update_id)
+            self._clear_outbox(update, is_work_restored=False)
+
+    def _check_policy(self, update: Update) -> None:
+        if self._shared.is_forbidden_by_policy(update):
+            signed = self._client.witness.acknowledgement
+            if signed is None or decode_object(signed.body, Acknowledgement).update_id != update.update_id:
+                raise _ForbiddenUploadError
+
     async def _is_saved(self, update: Update) -> bool:
         return (await self._fetch_outcome(update)).state is not UpdateState.UNKNOWN
 
@@ -93,6 +119,7 @@ class UpdateSender:
             was_retry, is_retry = is_retry, True
             relay = self._relay if shared.upload_seconds > _FAST_UPLOAD_SECONDS else None
             async with relay.reserve_uplink(shared.head.response.is_starving) if relay else contextlib.nullcontext():
+                self._check_policy(update)
                 start_time = time.monotonic()
                 acknowledgement = await self._client.submit_update(update.header, update.payload, was_retry)
                 if self._has_large_updates and not was_retry:
@@ -191,6 +218,7 @@ class UpdateSender:
         shared.last_outcome = outcome
         is_undone = update.header.base_version < shared.head.response.rollback_version
         is_superseded = update.header.sequence < shared.last_sequence  # Another process may have restored the work.
+        is_work_restored = is_work_restored and not shared.is_forbidden_by_policy(update)
         if is_work_restored and not (is_undone or is_superseded or self._has_custom_encoder):
             shared.unmerged_payloads.append(UnmergedPayload(update.header.base_version, update.payload))
         shared.is_outbox_acknowledged = False

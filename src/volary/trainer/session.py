@@ -23,6 +23,7 @@ from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer, ReadEvent
 from volary.trainer.follower import ModelFollower, convert_missing_blob, follow_head, follow_roster
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.privacy import has_local_policy
 from volary.trainer.sender import UpdateSender
 from volary.trainer.shared import SharedState
 from volary.trainer.signals import defer_signals
@@ -60,6 +61,7 @@ class Session:
         self._resources = contextlib.ExitStack()
         """The user's thread needs them until `stop`, also after an error of the background thread."""
         self.shared = SharedState(_create_client(config, directory), directory, observer, reporter.health)
+        self.shared.has_local_policy = has_local_policy(config)
 
     def start(self, parameters: ParameterAdapter) -> None:
         """Return once the store has answered and `parameters` has the consortium's layout."""

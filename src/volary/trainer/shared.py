@@ -48,6 +48,10 @@ class SharedState:
         """The updates whose sequence number another process had used. It rises before the outbox is cleared."""
         self.unmerged_payloads: deque[UnmergedPayload] = deque()
         """Work that returns to the residual at the user's next call."""
+        self.has_local_policy = False
+        """Whether the configuration or a ledger has a privacy policy."""
+        self.is_work_private = False
+        """Whether each new update is checked to have only the steps of privacy claims."""
         self.is_model_requested = False
         self.is_work_requested = False
         self.upload_seconds = 0.0
@@ -62,6 +66,11 @@ class SharedState:
         self._observer = observer
         self._changed = asyncio.Event()
         self._record_lock = asyncio.Lock()
+
+    def is_forbidden_by_policy(self, update: Update) -> bool:
+        """Return whether a privacy policy applies, and `update` was computed without it."""
+        has_policy = self.has_local_policy or bool(self.client.roster and self.client.roster.privacy)
+        return has_policy and self.directory.read_private_payload_hash() != update.header.payload_hash
 
     def notify_change(self) -> None:
         self._changed.set()

@@ -39,6 +39,8 @@ _RECORD_FILE_NAME = "record"
 _ROSTER_FILE_NAME = "roster"
 _MARKER_PREFIX = "update-"
 """An empty file with this prefix and the update's ID verifies the outbox's header. Release 0.6.0 wrote none."""
+_PRIVATE_PAYLOAD_FILE_NAME = "private-payload"
+"""Holds the payload hash of the last update that had only the steps of privacy claims. It is never deleted."""
 _HASH_LENGTH = 64
 _HEADER_SIZE = 256
 _HEADER_VALUE_COUNT = _HEADER_SIZE // 4
@@ -268,6 +270,15 @@ class StateDirectory:
     def save_outbox(self, update: Update) -> None:
         (self.path / (_MARKER_PREFIX + update.update_id)).touch(0o600)
         write_file_atomically(self.path / "outbox", encode_envelope(update.header, update.payload))
+
+    def mark_private_update(self, update: Update) -> None:
+        """Call it before `save_outbox`. The mark survives a renumbering, which keeps the payload."""
+        write_file_atomically(self.path / _PRIVATE_PAYLOAD_FILE_NAME, update.header.payload_hash.encode())
+
+    def read_private_payload_hash(self) -> str | None:
+        """Return None if no update was marked as private."""
+        data = read_file_if_readable(self.path / _PRIVATE_PAYLOAD_FILE_NAME)
+        return None if data is None else data.decode(errors="replace")
 
     def clear_outbox(self) -> None:
         """No fsync: an entry that reappears is sent again, and the store matches it by ID."""

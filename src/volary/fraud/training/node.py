@@ -32,7 +32,7 @@ from volary.protocol.roster import Roster
 from volary.trainer import events
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.config import TrainerConfig
-from volary.trainer.privacy import LEDGER_FILE_NAME, PrivacyRequiredError
+from volary.trainer.privacy import PrivacyRequiredError, has_local_policy
 from volary.trainer.state import read_replica_list
 from volary.trainer.trainer import Trainer
 
@@ -98,8 +98,7 @@ def _has_privacy_policy(config: TrainConfig) -> bool:
             client.replace_replica_list(read_replica_list(config.state_directory))
             return (await client.get_roster())[0]
 
-    has_ledger = (config.state_directory / LEDGER_FILE_NAME).exists()
-    return bool(config.privacy or has_ledger or asyncio.run(fetch_roster()).privacy)
+    return bool(has_local_policy(config) or asyncio.run(fetch_roster()).privacy)
 
 
 def _train_model_privately(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
