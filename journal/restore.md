@@ -158,4 +158,4 @@ deltas cannot replace.
 
 - `sign` and the offline audit read the whole chain, and keep one hash for each version in memory. Backups are not incremental.
 - The epoch's replicas keep their IDs and URLs. With none of their keys left, create a new consortium from `export --backup`.
-- If the manifest of version n + 1 is on no disk and no ledger names n, nothing proves that n was committed, and it is given up too.
+- If the manifest of version n + 1 is on no disk and no ledger names n, nothing proves that n was committed, so it needs `--version`.

@@ -168,3 +168,19 @@ async def test_restore_replaces_a_damaged_segment_in_archive_directory_and_refus
         assert (target / path.name).read_bytes() == path.read_bytes()
         await cluster.start_replicas(0)
         assert await read_history(cluster.admin, 19) == history
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+async def test_archive_directory_is_read_without_a_link_to_it(tmp_path, is_disk_lost):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        history, directory = await age_store(cluster), cluster.configs[0].data_directory
+        await cluster.stop_replica(0)
+        archive = (directory / "archive").rename(tmp_path / "cold")
+        cluster.configs[0] = replace(cluster.configs[0], archive_directory=archive)
+        backup = tmp_path / "backup"
+        assert write_backup(directory, backup, archive_directory=archive).version == 19
+        if is_disk_lost:
+            shutil.rmtree(backup / "archive")
+            await lose_disks(cluster)
+        assert (await restore_store(cluster, *[backup][:is_disk_lost])).losses == []
+        assert await read_history(cluster.admin, 19) == history

@@ -1,6 +1,8 @@
 """`store backup`, and the offline commands that read its output."""
 
 import asyncio
+import contextlib
+import itertools
 import json
 import shutil
 from pathlib import Path
@@ -10,17 +12,21 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.interruption import run_interrupted
 from tests.support.restore import create_backup, forge_version, restore_store, stop_replicas
-from tests.support.trainers import download_model, roll_back
+from tests.support.trainers import change_roster, download_model, roll_back
 from volary.configuration import save_config
+from volary.identity import provisioning
+from volary.identity.signatures import Verifier
+from volary.operations.backup_audit import audit_backup, export_backup
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.errors import InputError, IntegrityError, VolaryError
+from volary.protocol.roster import Roster
 from volary.store.config import RetentionConfig
-from volary.store.recovery.backup import open_backup
+from volary.store.recovery.backup import open_backup, read_description
 from volary.store.recovery.ledger_copy import read_ledgers
 from volary.store.server.process import initialize_store, serve_store
 
@@ -208,3 +214,55 @@ def test_interrupted_backup_leaves_nothing_and_none_is_overwritten(store, run_vo
     assert step_index > 10
     with pytest.raises(InputError, match="never overwritten"):
         run_volary("store backup store.toml backups/nightly")
+
+
+def write_old_description(backup):
+    """Release 0.8.0 recorded no version and no hashes."""
+    description = read_description(backup)
+    fields = {name: getattr(description, name) for name in ("participant", "complete_versions", "unreadable_paths")}
+    (backup / "backup").write_bytes(encode_object(fields))
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize("cluster", [{"retention": RetentionConfig(snapshot_interval=2)}], indirect=True)
+def test_damage_to_any_file_fails_the_audit_and_exports_no_older_version(store, run_volary, is_old):
+    store.call(store.commit_versions(3))
+    store.call(wait_until(lambda: 2 in store.replicas[0].snapshots.by_version))
+    backup, verifier = store.call(create_backup(store)), Verifier(store.configs[0].credentials.authority_certificate)
+    if is_old:
+        write_old_description(backup)
+    assert audit_backup(backup, verifier).findings == []
+    assert export_backup(backup, verifier, Path("model"), None, False) == "version 3"
+    for path, is_deleted in itertools.product([item for item in backup.rglob("*") if item.is_file()], (False, True)):
+        data = path.read_bytes()
+        path.unlink() if is_deleted else path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+        with contextlib.suppress(InputError, IntegrityError):
+            assert export_backup(backup, verifier, Path("model"), None, False) == "version 3", path
+        if not (is_deleted and (is_old or path.name == "backup")):  # Only the description lists the files.
+            with contextlib.suppress(InputError, IntegrityError):
+                assert audit_backup(backup, verifier).findings, path
+        path.write_bytes(data)
+
+
+def test_backup_without_the_manifest_of_its_head_fails(store, run_volary):
+    head = store.call(store.commit_versions(2)).head
+    store.call(stop_replicas(store))
+    (store.configs[0].data_directory / "blobs/chain" / head.hash).unlink()
+    with pytest.raises(VolaryError, match="lacks version 2 and its certificate"):
+        run_volary("store backup store.toml backup")
+
+
+def test_backup_of_an_upgraded_store_needs_a_certificate_only_after_the_next_commit(tmp_path, monkeypatch):
+    monkeypatch.setattr(provisioning, "Roster", lambda *fields, requires_certificates: Roster(*fields))
+    with run_cluster(tmp_path) as cluster:
+        verifier, path = Verifier(cluster.configs[0].credentials.authority_certificate), tmp_path / "model"
+        cluster.call(cluster.commit_versions(2))
+        cluster.call(change_roster(cluster, lambda roster: replace(roster, requires_certificates=True)))
+        old_backup = cluster.call(create_backup(cluster))
+        assert audit_backup(old_backup, verifier).findings == []
+        assert export_backup(old_backup, verifier, path, None, False) == "version 2"
+        assert export_backup(old_backup, verifier, path, 1, False) == "version 1"
+        cluster.call(cluster.commit_versions(2))
+        shutil.copy(old_backup / "ledger", backup := cluster.call(create_backup(cluster)))
+        with pytest.raises(IntegrityError, match="no quorum's certificate"):
+            export_backup(backup, verifier, path, 2, False)

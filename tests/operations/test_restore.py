@@ -131,13 +131,15 @@ def test_running_and_restarted_trainers_continue_and_never_read_a_lower_number(s
             assert versions == sorted(versions) and (trainer is running or versions[0] >= epoch)
 
 
-def test_pending_update_gets_an_outcome(store):
+def test_pending_update_gets_an_outcome(store, run_volary):
     client = store.call(store.connect(trainer := store.trainer_ids[3]))
     acknowledgement = store.call(client.submit_update(*store.create_update(trainer, base_version=2)))
     report = store.call(restore_store(store))
     outcome = store.call(client.get_outcome(acknowledgement.update_id))
     assert (outcome.state, outcome.version, report.rejected_count) == (UpdateState.REJECTED, report.epoch, 1)
     assert store.call(client.poll_head()).response.last_sequence == 1
+    assert outcome.reason == "rolled_back"
+    assert json.loads(run_volary("audit aggregator.toml --json"))["findings"] == []
 
 
 def test_backup_that_is_restored_twice_reuses_no_number(store):

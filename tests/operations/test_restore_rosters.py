@@ -19,6 +19,7 @@ from tests.support.restore import (
     revert_disk,
     shift_issue_time,
     sign_epoch,
+    stop_replicas,
 )
 from tests.support.trainers import RecordedTrainer, poll_until
 from volary.client.transport import Request
@@ -36,10 +37,13 @@ from volary.identity.roster import (
 from volary.identity.signatures import Signer
 from volary.operations.admin_log import AdminLog
 from volary.operations.administration import change_roster
+from volary.operations.sibling_chains import read_sibling_rosters
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Witness
 from volary.protocol.roster import Role
+from volary.store.recovery.installation import cancel_restore
+from volary.store.recovery.roster_fields import list_differences
 from volary.trainer.state import read_replica_list
 
 pytestmark = pytest.mark.integration
@@ -384,3 +388,82 @@ def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium, monke
     witness = consortium.call(revert_disk(cluster, renew_and_commit))
     with pytest.raises(UnavailableError, match=Reason.HALTED):
         consortium.call(consortium.call(cluster.connect(OBSERVER_ID, timeout=0)).present_witness(witness))
+
+
+def change_settings(consortium, run_volary, config):
+    Path("counts.csv").write_text(f"trainer,record_count\n{TRAINER_ID},5000\n")
+    for command in (f"set {config} -S 32", f"set-record-counts {config} counts.csv", f"require-privacy {config}"):
+        run_volary(f"consortium {command}")
+    return consortium.roster
+
+
+@pytest.mark.parametrize("method", ["sign", "merge"])
+def test_every_lost_field_returns_and_keeps_later_changes(consortium, run_volary, method):
+    expected = change_settings(consortium, run_volary, "second.toml")
+    consortium.restore_backup()
+    run_volary("consortium set admin.toml --downlink-bytes-per-second 777")
+    if method == "merge":
+        with pytest.raises(InputError, match=r"privacy policy.*record count"):
+            consortium.revoke(OBSERVER_ID, SECOND_ID)
+        assert "changed the privacy policy" in run_volary("store restore merge second.toml")
+    else:
+        report = consortium.call(restore_store(consortium.cluster, consortium.get_log_path(SECOND_ID)))
+        assert "changed the privacy policy" in report.roster_changes and report.losses == []
+    expected = replace(expected, parameters=replace(expected.parameters, downlink_bytes_per_second=777))
+    assert list_differences(expected, consortium.roster) == []
+    run_volary("consortium set admin.toml -S 128")
+    consortium.call(restore_store(consortium.cluster, consortium.get_log_path(SECOND_ID)))
+    assert consortium.roster.parameters.max_staleness == 128
+
+
+def test_merge_takes_the_strictest_terms_and_keeps_a_roster_that_it_cannot_repeat(consortium, run_volary):
+    run_volary("consortium require-privacy second.toml --epsilon 2 --partition-days 40")
+    consortium.restore_backup()
+    run_volary("consortium require-privacy admin.toml --delta 1e-9")
+    assert "partition_days=40" in run_volary("store restore merge second.toml")
+    assert (consortium.roster.privacy.epsilon, consortium.roster.privacy.delta) == (2, 1e-9)
+    assert len(list(consortium.get_log_path(SECOND_ID).rglob("2.*.unmerged"))) == 1
+    consortium.revoke(OBSERVER_ID, SECOND_ID)
+
+
+def sign_and_cancel(cluster, *sources):
+    cluster.call(stop_replicas(cluster))
+    sign_epoch(cluster, [*prepare_replicas(cluster, [0]), *sources])
+    cancel_restore(cluster.configs[0])
+    cluster.call(cluster.start_replicas(0))
+
+
+def test_cancelled_restore_changes_no_later_roster(consortium, run_volary):
+    sign_and_cancel(cluster := consortium.cluster)
+    change_settings(consortium, run_volary, "admin.toml")
+    moved = replace(consortium.roster.members[cluster.replica_ids[0]], peer_url=cluster.reserve_url())
+    consortium.change_roster(lambda roster: replace(roster, members=roster.members | {cluster.replica_ids[0]: moved}))
+    expected = consortium.roster
+    assert list(read_sibling_rosters(consortium.credentials[FIRST_ID], "next").values()) == [expected]
+    consortium.restore_backup()
+    assert list_differences(expected, consortium.roster) == []
+
+
+def test_cancelled_restore_overwrites_no_saved_roster(consortium, run_volary):
+    consortium.call(revert_disk(consortium.cluster, lambda: asyncio.to_thread(consortium.revoke, TRAINER_ID)))
+    consortium.add_member("bank4/trainer", admin_id=SECOND_ID)
+    sign_and_cancel(consortium.cluster)
+    log = AdminLog.open_chain(consortium.credentials[FIRST_ID], "")
+    assert len(list(log.directory.glob("2.*roster"))) == 2
+    assert f"revoked {TRAINER_ID}" in run_volary("store restore merge admin.toml")
+    assert "bank4/trainer" in consortium.roster.members
+
+
+@pytest.mark.parametrize("remedy", ["merge", "restore"])
+def test_presented_revocation_of_an_admin_that_the_backup_lacks_is_merged(consortium, run_volary, remedy):
+    cluster, admin_id = consortium.cluster, "third/admin"
+    consortium.add_member(admin_id, Role.ADMIN)
+    consortium.revoke(TRAINER_ID, admin_id)
+    lost_roster = AdminLog.open_chain(consortium.credentials[admin_id], "").read_rosters()[-1]
+    for member_id in (FIRST_ID, admin_id):
+        shutil.rmtree(consortium.get_log_path(member_id))
+    consortium.restore_backup(admin_id=admin_id)
+    client = consortium.call(cluster.connect(OBSERVER_ID))
+    consortium.call(client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(lost_roster))))
+    run_volary("store restore merge admin.toml") if remedy == "merge" else consortium.call(restore_store(cluster))
+    assert TRAINER_ID not in consortium.roster.members

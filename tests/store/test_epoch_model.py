@@ -226,14 +226,17 @@ class RosterModel:
     def _restore(self, state, admin):
         """The other admin's log is missing."""
         tree = self._create_tree([state.backup, *state.logs[admin]])
-        roster, number = select_members(tree, ("a/admin", "a"), REPLICAS), 1000 * state.step_count
+        roster, number = (
+            select_members(tree, tree.find_base(state.backup), ("a/admin", "a"), REPLICAS),
+            1000 * state.step_count,
+        )
         parent = KnownRosters(tree, {}, set(tree.rosters)).find_newest_descendant(state.backup)
         return self._save_roster(state, admin, replace(roster, epoch=Epoch(number, 0, "", "", "", {})), parent, number)
 
     def _change_member(self, state, admin):
         roster, fingerprint = self._rosters[state.current], str(state.step_count)
         save_roster = functools.partial(self._save_roster, admin=admin, parent=state.current)
-        merged = self._create_tree([state.current, *state.logs[admin]]).merge_branches(state.current)
+        merged, _ = self._create_tree([state.current, *state.logs[admin]]).merge_branches(state.current)
         if merged.members != roster.members:  # Roster commands refuse to run before `merge`.
             yield save_roster(state, roster=merged)
         elif (member := roster.members.get(TRAINER_ID)) is None:
@@ -259,8 +262,9 @@ class RosterModel:
     def _check_merge(self, state):
         """With both logs, a restore and a `merge` list no revoked certificate, and lose no member."""
         names = [*state.logs[0], *state.logs[1]] if self._merges_branches else []
-        restored = select_members(self._create_tree([state.backup, *names]), ("a/admin", "a"), REPLICAS)
-        merged = self._create_tree([state.current, *names]).merge_branches(state.current)
+        tree = self._create_tree([state.backup, *names])
+        restored = select_members(tree, tree.find_base(state.backup), ("a/admin", "a"), REPLICAS)
+        merged, _ = self._create_tree([state.current, *names]).merge_branches(state.current)
         revoked = state.revoked.union(*(state.families[key] for key in state.revoked_families))
         for roster in (restored, merged):
             member = roster.members.get(TRAINER_ID)

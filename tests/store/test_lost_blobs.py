@@ -57,8 +57,7 @@ async def test_restore_continues_from_the_last_complete_version(tmp_path, replic
         paths = [list_blob_paths(cluster, version)[part] for version in (4, 6)]
         # A replica that never received version 4 has no later snapshot.
         await lose_files(cluster, [*paths, *cluster.configs[0].data_directory.glob("snapshots/5.*")])
-        # Only the manifest of version 4 shows that version 3 was committed.
-        last_version = 2 if part == "manifest" else 3
+        last_version = 3
         with pytest.raises(InputError, match=f"`--version {last_version}` accepts it"):
             await restore_store(cluster)
         report = await restore_store(cluster, max_version=last_version)

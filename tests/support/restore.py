@@ -16,7 +16,7 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.statements import StepStatement
 from volary.store.ledger.view import HEAD_KEY, encode_versioned
 from volary.store.metadata.interface import Entry, ReadResult
-from volary.store.recovery.backup import open_backup, write_backup
+from volary.store.recovery.backup import open_backup, read_description, write_backup
 from volary.store.recovery.epoch_directory import write_blob
 from volary.store.recovery.installation import install_epoch, prepare_restore
 from volary.store.recovery.ledger_copy import write_ledger_copy
@@ -92,6 +92,10 @@ def forge_version(cluster, directory):
         for item in content.entries
     ]
     write_ledger_copy(directory / "ledger", ReadResult(content.revision, entries))
+    description = read_description(directory)
+    description.file_hashes["ledger"] = compute_hash((directory / "ledger").read_bytes())
+    description.checksum = description.compute_checksum()
+    (directory / "backup").write_bytes(encode_object(description))
     return head.version
 
 

@@ -55,7 +55,7 @@ def sign_epoch(
         typer.Argument(help="Each replica's output of `prepare`, backups, and other admins' `.changes` directories."),
     ],
     version: Annotated[
-        int | None, typer.Option(min=0, help="Give up every later version, and accept this one without a certificate.")
+        int | None, typer.Option(min=0, help="Continue from exactly this version, also without a certificate.")
     ] = None,
     first_version: Annotated[
         int | None,
@@ -84,6 +84,8 @@ def _print_report(report: RestoreReport) -> None:
         typer.echo(f"Roster    {change}")
     for loss in report.losses:
         typer.echo(f"Lost      {loss}")
+    for number in report.unused_epochs:
+        typer.echo(f"Ignored   epoch {number}, which was installed but has not started in any source")
     typer.echo(f"Replicas  {', '.join(report.replica_ids)}")
     if report.other_admin_ids:
         admin_ids = ", ".join(report.other_admin_ids)

@@ -75,13 +75,17 @@ def back_up_replica(
     """Copy the chain, the retained versions and the pins of a running or stopped replica. The copy holds no key."""
     config = load_node_config(config_path, StoreConfig, Role.REPLICA)
     with report_system_errors():
-        summary = write_backup(config.data_directory, output, previous)
+        summary = write_backup(config.data_directory, output, previous, config.archive_directory)
     typer.echo(f"Wrote the chain up to version {summary.version}, with {len(summary.pins)} pins, to {output}.")
     if summary.age_seconds is not None:
         typer.echo(f"This replica last had a quorum {summary.age_seconds:.0f} s ago. Another may have later versions.")
     if summary.unreadable_paths:
         raise VolaryError(
             f"the backup lacks {len(summary.unreadable_paths)} unreadable files, such as {summary.unreadable_paths[0]}"
+        )
+    if summary.missing_head is not None:
+        raise VolaryError(
+            f"the backup lacks version {summary.missing_head} and its certificate; back up a `ready` replica"
         )
     if summary.missing_pins:
         raise VolaryError(f"the backup lacks the pinned versions {summary.missing_pins}; back up a `ready` replica")

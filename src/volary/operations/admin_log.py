@@ -5,7 +5,7 @@ Each change is one file, so concurrent commands need no lock.
 
 import contextlib
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -37,6 +37,7 @@ def _get_chain_path(credentials: Credentials, chain_id: str) -> Path:
 class AdminLog:
     """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`.
 
+    A second roster with the same number is `NUMBER.HASH.roster`. `VERSION.hash` names the manifest of a pin.
     `0.witness` is the head after the last pin or rollback.
     """
 
@@ -56,13 +57,27 @@ class AdminLog:
 
     def read_rosters(self) -> list[Signed]:
         """Return them in ascending order of number."""
-        return [self._read_entry("roster", number, Signed) for number in self._list_numbers("roster")]
+        return [_read_file(path, Signed) for _, path in self._list_entries("roster")]
 
     def save_roster(self, signed: Signed) -> None:
-        self._save_entry("roster", decode_object(signed.body, Roster).number, encode_object(signed))
+        """It never replaces another roster, which may be the only copy of a lost change."""
+        path, other_path = self._get_roster_paths(signed)
+        data = encode_object(signed)
+        with _log_write_error(path):
+            is_taken = other_path.exists() or (path.exists() and path.read_bytes() != data)
+            _write_file(other_path if is_taken else path, data)
 
-    def delete_roster(self, number: int) -> None:
-        self._delete_entry("roster", number)
+    def delete_roster(self, signed: Signed, keeps_copy: bool = False) -> None:
+        """With `keeps_copy`, the file is renamed to `NUMBER.HASH.unmerged`, which no command reads."""
+        paths = self._get_roster_paths(signed)
+        for path in paths:
+            with _log_deletion_error(path):
+                if path.read_bytes() == encode_object(signed):
+                    path.replace(paths[1].with_suffix(".unmerged")) if keeps_copy else path.unlink()
+
+    def _get_roster_paths(self, signed: Signed) -> tuple[Path, Path]:
+        number, name = decode_object(signed.body, Roster).number, compute_hash(encode_object(signed))
+        return self._get_path("roster", number), self.directory / f"{number}.{name[:16]}.roster"
 
     def list_pins(self, unpin_counts: Mapping[int, int] | None = None) -> list[int]:
         """Omit those that any admin has unpinned since, according to the ledger's `unpin_counts`."""
@@ -77,8 +92,17 @@ class AdminLog:
         """`unpin_count` was read after the pin. It tells a later unpin from the loss of this pin."""
         self._save_entry("pin", version, b"" if unpin_count is None else encode_object(unpin_count))
 
+    def read_pin_hash(self, version: int) -> str | None:
+        """Release 0.8.0 saved none."""
+        return self._read_entry("hash", version, str) if self._get_path("hash", version).exists() else None
+
+    def save_pin_hash(self, version: int, manifest_hash: str) -> None:
+        self._save_entry("hash", version, encode_object(manifest_hash))
+
     def delete_pin(self, version: int) -> None:
-        self._delete_entry("pin", version)
+        for path in (self._get_path("pin", version), self._get_path("hash", version)):
+            with _log_deletion_error(path):
+                path.unlink()
 
     def read_rollbacks(self) -> dict[int, int]:
         """Return the restored version by the rollback's own."""
@@ -97,31 +121,52 @@ class AdminLog:
         return self.directory / f"{number}.{kind}"
 
     def _list_numbers(self, kind: str) -> list[int]:
+        return [number for number, _ in self._list_entries(kind)]
+
+    def _list_entries(self, kind: str) -> list[tuple[int, Path]]:
         """An unreadable directory is an error, since it may hold a change that the store has lost."""
         try:
-            return sorted(int(path.stem) for path in list_files(self.directory, f"*.{kind}") if path.stem.isdecimal())
+            paths = list_files(self.directory, f"*.{kind}")
         except OSError as error:
             raise InputError(f"cannot read the admin's saved changes in {self.directory}: {error.strerror}") from error
+        return sorted((int(prefix), path) for path in paths if (prefix := path.name.partition(".")[0]).isdecimal())
 
     def _read_entry(self, kind: str, number: int, value_type: type[T]) -> T:
-        try:
-            return decode_object(self._get_path(kind, number).read_bytes(), value_type)
-        except IntegrityError as error:
-            raise InputError(f"{self._get_path(kind, number)} is damaged; delete it: {error}") from error
+        return _read_file(self._get_path(kind, number), value_type)
 
     def _save_entry(self, kind: str, number: int, data: bytes) -> None:
-        """The store has already accepted the change, so a failure here does not fail the command."""
-        try:
-            create_directory(self.directory)
-            write_file_atomically(self._get_path(kind, number), data)
-        except OSError as error:
-            logger.warning("a restore may lose %s %d, since a write failed: %s", kind, number, error)
+        with _log_write_error(path := self._get_path(kind, number)):
+            _write_file(path, data)
 
-    def _delete_entry(self, kind: str, number: int) -> None:
-        try:
-            self._get_path(kind, number).unlink(missing_ok=True)
-        except OSError as error:
-            logger.warning("a restore will repeat %s %d until you delete its file: %s", kind, number, error)
+
+def _read_file(path: Path, value_type: type[T]) -> T:
+    try:
+        return decode_object(path.read_bytes(), value_type)
+    except IntegrityError as error:
+        raise InputError(f"{path} is damaged; delete it: {error}") from error
+
+
+def _write_file(path: Path, data: bytes) -> None:
+    create_directory(path.parent)
+    write_file_atomically(path, data)
+
+
+@contextlib.contextmanager
+def _log_write_error(path: Path) -> Iterator[None]:
+    """The store has already accepted the change, so a failure here does not fail the command."""
+    try:
+        yield
+    except OSError as error:
+        logger.warning("a restore may lose %s %s, since a write failed: %s", path.suffix[1:], path.stem, error)
+
+
+@contextlib.contextmanager
+def _log_deletion_error(path: Path) -> Iterator[None]:
+    try:
+        with contextlib.suppress(FileNotFoundError):
+            yield
+    except OSError as error:
+        logger.warning("a restore will repeat %s %s until you delete its file: %s", path.suffix[1:], path.stem, error)
 
 
 async def open_admin_log(client: StoreClient, credentials: Credentials) -> AdminLog:

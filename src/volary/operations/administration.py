@@ -13,15 +13,13 @@ from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.roster import check_roster, compute_roster_hash
 from volary.identity.signatures import Signer
 from volary.operations.admin_log import AdminLog
+from volary.operations.lost_pins import merge_lost_pins
 from volary.operations.lost_rosters import check_no_change_is_lost, find_lost_changes
 from volary.operations.node_files import PUBLIC_FILE_MODE
-from volary.operations.pins import pin_recoverable_version
-from volary.protocol.chain import Manifest
-from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Roster
 from volary.retry import Backoff
-from volary.store.recovery.epochs import list_differences
+from volary.store.recovery.roster_fields import list_differences
 
 
 async def change_roster(
@@ -69,21 +67,7 @@ async def merge_lost_changes(
     changes.update_log(log)
     await check_no_change_is_lost(client, log)
     lines += [f"Repeat  {step}" for step in changes.manual_steps]
-    status, logs = await client.get_status(), [log, *other_logs]
-    pins = {version for item in logs for version in item.list_pins(dict(status.unpin_counts))}
-    for version in sorted(pins - set(status.pinned_versions)):
-        try:
-            await pin_recoverable_version(client, version)
-            lines.append(f"Pinned  version {version}")
-        except RefusalError as error:
-            lines.append(f"Lost    the pin of version {version}: {error.message}")
-    for version, restored_version in sorted({pair for item in logs for pair in item.read_rollbacks().items()}):
-        manifests = (
-            await client.get_manifests(version, version) if status.head and version <= status.head.version else []
-        )
-        if not any(decode_object(data, Manifest).rollback for data in manifests):
-            lines.append(f"Lost    the rollback to version {restored_version} in version {version}")
-    return lines
+    return [*lines, *await merge_lost_pins(client, [log, *other_logs])]
 
 
 def _check_own_certificate(roster: Roster, signer: Signer) -> None:

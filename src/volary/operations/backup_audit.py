@@ -9,7 +9,7 @@ from volary.identity.signatures import Verifier
 from volary.operations.audit import AuditReport
 from volary.operations.audit_position import read_acknowledgements
 from volary.operations.chain_checker import ChainChecker, Finding, FindingCode
-from volary.operations.history_selection import find_certified_version
+from volary.operations.history_selection import are_certificates_required, find_certified_version
 from volary.operations.model_files import write_version
 from volary.operations.roster_sources import collect_rosters
 from volary.operations.version_coverage import UnverifiedRange
@@ -21,7 +21,7 @@ from volary.protocol.messages import Acknowledgement
 from volary.protocol.roster import Role
 from volary.protocol.verification import describe_alarm, find_unverified_versions
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, format_ranges, subtract_ranges
-from volary.store.recovery.backup import open_backup, read_description
+from volary.store.recovery.backup import list_damaged_files, list_damaged_ledgers, open_backup, read_description
 from volary.store.recovery.epochs import RosterTree
 from volary.store.recovery.history import History
 
@@ -53,10 +53,14 @@ def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequenc
         for version in history.find_wrong_versions()
     ]
     _check_completeness(history, read_description(directory).complete_versions, report)
+    if names := list_damaged_files(directory):
+        message = f"the backup is damaged: {len(names)} files are missing or differ from their hash, such as {names[0]}"
+        report.findings.append(Finding(FindingCode.UNRECOVERABLE, None, message))
     if (certified_version := find_certified_version(history, tree, verifier)) < history.head_version:
         message = f"no quorum's certificate covers the versions after {certified_version}"
         # A running replica stores further versions while its ledger is being copied.
-        if certified_version < min(history.ledger.head.version, history.head_version) and not report.findings:
+        is_missing = certified_version < min(history.ledger.head.version, history.head_version)
+        if is_missing and not report.findings and are_certificates_required(history.sources, tree):
             report.findings.append(Finding(FindingCode.NOT_VERIFIED, None, message))
         else:
             report.warnings.append(message)
@@ -106,24 +110,45 @@ def _check_reports(history: History, verifier: Verifier, report: AuditReport) ->
     ]
 
 
+def _find_backup_head(directory: Path, history: History) -> int:
+    """Return the version that `store backup` reported, or the head of a data directory, whether it is intact or not."""
+    description, ledger = read_description(directory), history.ledger
+    is_recorded = description.version is not None and description.checksum == description.compute_checksum()
+    is_ledger_lost = (
+        ledger.head.version < (description.version or 0) if is_recorded else list_damaged_ledgers(directory)
+    )
+    if is_ledger_lost or not ledger.is_initialized:
+        raise IntegrityError(
+            f"the ledger of {directory}, which names its head, is damaged or missing; use another backup"
+        )
+    if description.checksum and not is_recorded:
+        raise IntegrityError(f"the description of {directory} is damaged; use another backup, or pass --version")
+    versions = description.complete_versions or ((0, ledger.head.version),)
+    versions = subtract_ranges(versions, [*history.lost_versions, (ledger.head.version + 1, versions[-1][1])])
+    if not versions:
+        raise InputError(f"{directory} holds no version up to its head, version {ledger.head.version}")
+    return description.version if description.version is not None else versions[-1][1]
+
+
 def export_backup(directory: Path, verifier: Verifier, output: Path, version: int | None, is_best: bool) -> str:
-    """Write `version`, by default the newest complete one, and return its description.
+    """Write `version`, by default the backup's head, and return its description.
 
     Release 0.7.0 could withdraw the number of a pin. Such a file gets no version in its metadata.
     """
     history = open_backup(directory)
-    certified_version = find_certified_version(history, _read_rosters(history, verifier), verifier)
-    if is_best:
-        if (best := history.ledger.evaluation.get_status().best) is None:
-            raise InputError("the backup names no best version")
-        version = best.version
-    version = history.find_newest_complete_version(certified_version) if version is None else version
+    tree = _read_rosters(history, verifier)
+    if version is None:
+        version = _find_backup_head(directory, history)
+        if is_best:
+            if (best := history.ledger.evaluation.get_status().best) is None:
+                raise InputError("the backup names no best version")
+            version = best.version
     if (is_withdrawn := history.is_lost(version)) and version not in history.ledger.saved_pins:
         raise RefusalError(Reason.NOT_RETAINED, f"version {version} was lost, and its number names no model")
     if version not in history.complete_versions:
         versions = subtract_ranges(collect_ranges(history.complete_versions), history.lost_versions)
         raise InputError(f"version {version} is not in the backup, which holds {format_ranges(versions)}")
-    if version > certified_version:
+    if version > find_certified_version(history, tree, verifier) and are_certificates_required(history.sources, tree):
         raise IntegrityError(f"no quorum's certificate in the backup covers version {version}")
     write_version(output, history.read_manifest(version), history.genesis, history.build_model(version), is_withdrawn)
     return f"{'the withdrawn ' if is_withdrawn else ''}version {version}"

@@ -1,7 +1,7 @@
 """Decides which of the surviving versions a restore continues from.
 
 Invariant: unless the admin names a version, no single replica can supply one. The chain ends at a version that a quorum
-has certified, and every snapshot of it agrees with the deltas.
+has certified, and every snapshot of it agrees with the deltas. The head of every ledger is kept or reported as lost.
 """
 
 import contextlib
@@ -9,6 +9,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from volary.identity.signatures import Verifier
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.quorum import Quorum
@@ -19,6 +21,7 @@ from volary.store.ledger.view import LedgerHead
 from volary.store.recovery.backup import read_description
 from volary.store.recovery.epochs import RosterTree
 from volary.store.recovery.history import History
+from volary.store.recovery.initial_ledger import is_initial_ledger
 from volary.store.recovery.sources import Sources, find_genesis_hash
 
 
@@ -40,17 +43,50 @@ def _list_chain_ids(sources: Sources) -> Iterator[str]:
             yield decode_object(data, Signed).chain_id
 
 
+def ignore_unused_epochs(sources: Sources, tree: RosterTree, max_version: int | None) -> list[int]:
+    """Remove from `sources` each epoch that none shows as started, unless only it has the versions that it continues.
+
+    Return their numbers.
+    """
+    started = [ledger for ledger in sources.ledgers if not is_initial_ledger(ledger)]
+    numbers = {ledger.control.epoch for ledger in sources.ledgers}
+    numbers.update(roster.epoch_number for roster in tree.rosters.values())
+    numbers -= {0, max_version, *(ledger.control.epoch for ledger in started)}
+    numbers -= {version for ledger in started for version in ledger.control.rollbacks}
+    first_manifests: dict[int, Manifest] = {}
+    for name, version in sources.list_committed_versions().items():
+        if (manifest := sources.read_manifest(name)) and manifest.seal:
+            if (roster := tree.rosters.get(manifest.seal.roster_hash)) and roster.epoch_number != version:
+                numbers.discard(roster.epoch_number)
+            first_manifests[version] = manifest
+
+    def find_continued_version(version: int) -> int:
+        while version in numbers:
+            parent = sources.read_manifest(item.parent or "") if (item := first_manifests.get(version)) else None
+            version = parent.version if parent and parent.version < version else 0
+        return version
+
+    stored_numbers = numbers & {*first_manifests, *(ledger.control.epoch for ledger in sources.ledgers)}
+    newest_version = max((ledger.head.version for ledger in started), default=-1)
+    unused_numbers = sorted(number for number in stored_numbers if find_continued_version(number) <= newest_version)
+    for number in unused_numbers:
+        sources.ignore_epoch(number)
+    return unused_numbers
+
+
 def select_history(
     sources: Sources, tree: RosterTree, verifier: Verifier, max_version: int | None
 ) -> tuple[History, list[str]]:
     """Return the history, and a description of what it lacks."""
-    losses: list[str]
+    certified_names = _list_certified_heads(sources, tree, verifier)
     if max_version is not None:
-        history, losses = History(sources, max_version=max_version), []
-    elif not any(roster.requires_certificates for roster in tree.rosters.values()):
-        history, losses = History(sources), []
+        history, losses = _select_named_history(sources, certified_names, max_version), list[str]()
+    elif any(roster.requires_certificates for roster in tree.rosters.values()):
+        history, losses = _select_certified_history(sources, certified_names)
     else:
-        history, losses = _select_certified_history(sources, tree, verifier)
+        history = History(sources)
+        versions = [_find_newest_version(history)]
+        losses = [_describe_uncertified_version(item) for item in versions if item > history.head_version]
     if not history.complete_versions:
         check_files_readable(sources, ["every version"])
     if wrong_versions := history.find_wrong_versions():
@@ -61,40 +97,94 @@ def select_history(
     return history, [*_describe_losses(history, max_version), *losses]
 
 
-def _select_certified_history(sources: Sources, tree: RosterTree, verifier: Verifier) -> tuple[History, list[str]]:
+def _list_certified_heads(sources: Sources, tree: RosterTree, verifier: Verifier) -> list[str]:
+    """Return their hashes, newest first."""
     roster_numbers = {
         ledger.head: number
         for ledger in sources.ledgers
         if (number := _find_certifying_roster(ledger.head, sources, tree, verifier)) is not None
     }
     # The replicas of an old roster, such as a sole founder, could certify a branch of their own.
-    names = [
+    return [
         head.hash
-        for head, number in roster_numbers.items()
+        for head, number in sorted(roster_numbers.items(), key=lambda item: (-item[0].version, item[0].hash))
         if not any(other.version < head.version and number < roster_numbers[other] for other in roster_numbers)
     ]
-    newest = History(sources)
-    if newest.hashes[newest.head_version] in names:
-        return newest, []
-    advice = f"`--version {newest.head_version}` accepts it, if you trust the sources"
-    try:
-        history = History(sources, names)
-    except InputError as error:
-        message = f"version {newest.head_version} is the newest, but no source has a quorum's certificate for it"
-        raise InputError(f"{message}; {advice}") from error
-    return history, [f"version {newest.head_version}, for which no source has a quorum's certificate; {advice}"]
+
+
+def _select_named_history(sources: Sources, certified_names: Sequence[str], version: int) -> History:
+    committed = sources.list_committed_versions()
+    names = [*certified_names, *sorted(committed, key=lambda name: -committed[name])]
+    history = History(sources, names, version)
+    if history.head_version == version - 1 and len(children := _list_complete_children(history)) == 1:
+        history = History(sources, [*children, *names], version)
+    if history.head_version != version:
+        check_files_readable(sources, [f"version {version}"])
+        raise InputError(
+            f"--version is {version}, but no source has exactly one such version with all its ancestors; the newest "
+            f"one below it is version {history.head_version}"
+        )
+    return history
+
+
+def _list_complete_children(history: History) -> list[str]:
+    """A replica stores a version before its commit, which the copy of the ledger may show only a second later."""
+    sources = history.sources
+    return [
+        name
+        for name, version in sources.list_children(history.hashes[history.head_version]).items()
+        if version == history.head_version + 1
+        and (manifest := sources.read_manifest(name))
+        and sources.read_blob(BlobKind.CHAIN, manifest.record_hash) is not None
+        and history.read_delta(manifest) is not None
+    ]
+
+
+def _find_newest_version(history: History) -> int:
+    return history.head_version + bool(_list_complete_children(history))
+
+
+def _describe_uncertified_version(version: int) -> str:
+    return f"version {version}, if it was committed: no source has a quorum's certificate; {_get_advice(version)}"
+
+
+def _get_advice(version: int) -> str:
+    return f"`--version {version}` accepts it, if you trust the sources"
+
+
+def _select_certified_history(sources: Sources, names: Sequence[str]) -> tuple[History, list[str]]:
+    committed = sources.list_committed_versions()
+    history = History(sources, [*names, *committed])
+    version = _find_newest_version(history)
+    if history.hashes[history.head_version] not in names:
+        try:
+            history = History(sources, names)
+        except InputError as error:
+            message = f"version {version} is the newest, but no source has a quorum's certificate for it"
+            raise InputError(f"{message}; {_get_advice(version)}") from error
+    elif version == history.head_version:
+        return history, []
+    return history, [_describe_uncertified_version(version)]
 
 
 def find_certified_version(history: History, tree: RosterTree, verifier: Verifier) -> int:
     """Return the newest version of `history` that no single replica can have forged."""
-    if not any(roster.requires_certificates for roster in tree.rosters.values()):
-        return history.head_version
     heads = (
         ledger.head for ledger in history.sources.ledgers if history.hashes.get(ledger.head.version) == ledger.head.hash
     )
     return max(
         (head.version for head in heads if _find_certifying_roster(head, history.sources, tree, verifier) is not None),
         default=0,
+    )
+
+
+def are_certificates_required(sources: Sources, tree: RosterTree) -> bool:
+    """In an upgraded store, the first certificate is that of the first commit after `require-certificates`."""
+    manifests = filter(None, map(sources.read_manifest, sources.list_committed_versions()))
+    names = {manifest.seal.roster_hash for manifest in manifests if manifest.seal}
+    return any(ledger.head.certificate for ledger in sources.ledgers) or any(
+        roster.requires_certificates and (name in names or roster.parent is None)
+        for name, roster in tree.rosters.items()
     )
 
 
@@ -116,17 +206,35 @@ def _describe_losses(history: History, max_version: int | None) -> Iterator[str]
     restored_version = history.find_newest_complete_version()
     if ranges := subtract_ranges([(restored_version + 1, history.head_version)], history.lost_versions):
         yield f"the parameters of {format_ranges(ranges)}"
-    if history.ledger.control.is_halted and (
-        versions := [item for item in history.hashes if item > history.ledger.control.epoch and history.is_lost(item)]
+    ledgers = history.sources.ledgers
+    epoch = max((ledger.control.epoch for ledger in ledgers), default=0)
+    if any(ledger.control.is_halted and ledger.control.epoch == epoch for ledger in ledgers) and (
+        versions := [item for item in history.hashes if item > epoch and history.is_lost(item)]
     ):
         needs_advice = max_version is None and history.is_lost(history.head_version)
         advice = f"; `--version {history.head_version}` keeps the parameters" if needs_advice else ""
         yield f"the numbers of {format_ranges(collect_ranges(versions))}, which name two models{advice}"
-    if (version := history.ledger.head.version) > history.head_version:
-        yield f"every version after {history.head_version}, at least up to version {version}"
-    heads = {ledger.head for ledger in history.sources.ledgers}
-    for version in sorted({head.version for head in heads if history.hashes.get(head.version, head.hash) != head.hash}):
-        yield f"another version {version} in one of the sources, which belongs to a second history"
+    last_versions: dict[int, int] = {}
+    heads = {ledger.head for ledger in ledgers}
+    for head in sorted([*heads, *_list_branch_ends(history.sources)], key=lambda head: head.version):
+        common_version = history.find_common_version(head)
+        if common_version < head.version and (head in heads or common_version < history.head_version):
+            last_versions[common_version] = head.version
+    for common_version, version in sorted(last_versions.items()):
+        if common_version == history.head_version:
+            yield f"every version after {common_version}, at least up to version {version}"
+        else:
+            yield (
+                f"every version after {common_version}, up to version {version}, of a second history in one of the "
+                f"sources; `--version {version}` selects that history, unless this one has the number too"
+            )
+
+
+def _list_branch_ends(sources: Sources) -> list[LedgerHead]:
+    """Return the committed versions without a committed successor. Their ledger may be damaged."""
+    versions = sources.list_committed_versions()
+    parent_names = {manifest.parent for manifest in map(sources.read_manifest, versions) if manifest}
+    return [LedgerHead(version, name, 0) for name, version in versions.items() if name not in parent_names]
 
 
 def check_files_readable(sources: Sources, losses: Sequence[str]) -> None:

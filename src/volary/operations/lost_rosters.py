@@ -1,35 +1,34 @@
 """Compares the store's rosters with an admin's log, and with those that clients have presented after a restore."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-
-from msgspec.structs import replace
 
 from volary.client.store_client import StoreClient
 from volary.identity.roster import compute_roster_hash
 from volary.operations.admin_log import AdminLog
-from volary.operations.roster_sources import collect_rosters
+from volary.operations.roster_sources import collect_rosters, list_admin_fingerprints
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.roster import Role, Roster, Signed
-from volary.store.recovery.epochs import list_differences
+from volary.store.recovery.epochs import RosterTree
+from volary.store.recovery.roster_fields import list_differences
 
 
 @dataclass(frozen=True)
 class LostChanges:
     current: Roster
     merged: Roster
-    """`current` with the lost additions, renewals, revocations and parameters."""
+    """`current` with the lost additions, renewals, revocations and settings."""
     manual_steps: list[str]
-    """Lost revocations of replicas, and lost parameters that conflict with later ones."""
+    """Lost revocations of replicas, and lost settings that conflict with later ones."""
     unsaved_rosters: list[Signed]
-    lost_numbers: list[int]
+    lost_rosters: list[Signed]
 
     def update_log(self, log: AdminLog) -> None:
-        """Call once the store has `merged`."""
-        for number in self.lost_numbers:
-            log.delete_roster(number)
+        """Call once the store has `merged`, and the admin has been given `manual_steps`."""
+        for signed in self.lost_rosters:
+            log.delete_roster(signed, keeps_copy=bool(self.manual_steps))
         for signed in self.unsaved_rosters:
             log.save_roster(signed)
 
@@ -40,14 +39,14 @@ async def find_lost_changes(client: StoreClient, log: AdminLog, other_logs: Sequ
     current, current_signed = await client.get_roster()
     unsaved_rosters, common_number = await _fetch_unsaved_rosters(client, current_signed, saved)
     unsaved_rosters.reverse()
-    saved_rosters = [decode_object(signed.body, Roster) for signed in saved.values()]
-    lost_rosters = [roster for roster in saved_rosters if roster.number > common_number]
+    numbers = [decode_object(signed.body, Roster).number for signed in saved.values()]
+    has_branch = any(number > common_number for number in numbers) or not _is_one_chain(saved)
     presented = [await client.get_blob(BlobKind.CHAIN, name) for name in (await client.get_status()).lost_roster_hashes]
-    if not (lost_rosters or other_logs or presented):
+    if not (has_branch or other_logs or presented):
         return LostChanges(current, current, [], unsaved_rosters, [])
     others = [signed for other in other_logs for signed in other.read_rosters()]
     blobs = [*map(encode_object, [*saved.values(), *unsaved_rosters, *others]), *presented]
-    tree = collect_rosters(blobs, lambda _: None, client.verifier).tree
+    tree = collect_rosters(blobs, lambda _: None, client.verifier, list_admin_fingerprints(current)).tree
     if (name := compute_roster_hash(current_signed)) not in tree.rosters:
         raise InputError(f"the store's roster {current.number} does not follow from the rosters in {log.directory}")
     steps = [
@@ -55,17 +54,28 @@ async def find_lost_changes(client: StoreClient, log: AdminLog, other_logs: Sequ
         for member_id, member in current.select_members(Role.REPLICA).items()
         if any(map(tree.is_revoked, member.fingerprints))
     ]
-    ancestors, merged = set(tree.list_ancestors(name)), tree.merge_branches(name)
-    for leaf_name in (other for other in tree.leaf_names if other not in ancestors):
-        leaf = tree.rosters[leaf_name]
-        base = next((tree.rosters[other] for other in tree.list_ancestors(leaf_name) if other in ancestors), leaf)
-        if base.parameters == merged.parameters:
-            merged = replace(merged, parameters=leaf.parameters)
-        elif leaf.parameters not in (base.parameters, merged.parameters):
-            steps.append(f"set the parameters of the lost roster {leaf.number}, {leaf.parameters}")
+    merged, conflicts = tree.merge_branches(name)
+    steps += [f"set {conflict}, if it is still needed" for conflict in conflicts]
     # The roster of an epoch that never started stays, since the next epoch must have a higher number.
-    lost_numbers = [roster.number for roster in lost_rosters if not roster.is_epoch_start]
-    return LostChanges(current, merged, steps, unsaved_rosters, lost_numbers)
+    lost_names = [other for other in tree.list_diverged_names(name) if not tree.rosters[other].is_epoch_start]
+    if not steps and _has_own_revocation(tree, name):
+        lost_names = []
+    return LostChanges(current, merged, steps, unsaved_rosters, [saved[item] for item in lost_names if item in saved])
+
+
+def _is_one_chain(rosters: dict[str, Signed]) -> bool:
+    parents = [decode_object(signed.body, Roster).parent for signed in rosters.values()]
+    return len(set(parents)) == len(parents) and len(rosters.keys() - parents) <= 1
+
+
+def _has_own_revocation(tree: RosterTree, name: str) -> bool:
+    """Return whether only a lost branch can record a revocation, since the chain of `name` never had the member."""
+
+    def list_fingerprints(names: Iterable[str]) -> set[str]:
+        members = (member for item in names for member in tree.rosters[item].members.values())
+        return {fingerprint for member in members for fingerprint in member.fingerprints}
+
+    return any(map(tree.is_revoked, list_fingerprints(tree.rosters) - list_fingerprints(tree.list_ancestors(name))))
 
 
 async def _fetch_unsaved_rosters(

@@ -4,6 +4,7 @@ import contextlib
 
 from volary.client.store_client import StoreClient
 from volary.operations.admin_log import AdminLog
+from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.version_ranges import subtract_ranges
 
@@ -13,6 +14,8 @@ async def pin_and_save(client: StoreClient, log: AdminLog, version: int) -> None
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         log.save_pin(version)
         with contextlib.suppress(UnavailableError):
+            for data in await client.get_manifests(version, version):
+                log.save_pin_hash(version, compute_hash(data))
             log.save_pin(version, dict((await client.get_status()).unpin_counts).get(version, 0))
 
 

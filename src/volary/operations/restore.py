@@ -21,8 +21,9 @@ from volary.identity.pem import load_authority
 from volary.identity.roster import check_roster, compute_roster_digest
 from volary.identity.signatures import Signer, Verifier, sign_epoch
 from volary.operations.admin_log import AdminLog, is_admin_log
-from volary.operations.history_selection import check_files_readable, open_sources, select_history
-from volary.operations.roster_sources import collect_rosters
+from volary.operations.history_selection import check_files_readable, ignore_unused_epochs, open_sources, select_history
+from volary.operations.lost_pins import describe_lost_rollbacks, select_pins
+from volary.operations.roster_sources import collect_rosters, list_admin_fingerprints
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Rollback, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -33,10 +34,12 @@ from volary.protocol.update import BufferEntry
 from volary.protocol.version_ranges import collect_ranges
 from volary.store.recovery.backup import BackupDescription, Participant, create_backup_directory, read_description
 from volary.store.recovery.epoch_directory import write_blob, write_history, write_snapshot
-from volary.store.recovery.epochs import RosterTree, choose_epoch_number, list_differences, select_members
-from volary.store.recovery.history import History
+from volary.store.recovery.epochs import RosterTree, choose_epoch_number, select_members
+from volary.store.recovery.history import History, rank_ledger
 from volary.store.recovery.initial_ledger import create_initial_ledger
 from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, write_ledger_copy
+from volary.store.recovery.roster_fields import list_differences
+from volary.store.recovery.sources import Sources
 
 
 @dataclass(frozen=True)
@@ -61,6 +64,8 @@ class RestoreReport:
     """Relative to the roster of `last_version`."""
     losses: list[str]
     other_admin_ids: list[str]
+    unused_epochs: list[int]
+    """Installed at a replica, but started according to no source."""
 
 
 def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreRequest) -> RestoreReport:
@@ -75,17 +80,26 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     sources = open_sources(directories, chain_id)
     blobs = [*sources.list_saved_rosters(), *(encode_object(signed) for log in logs for signed in log.read_rosters())]
     read_blob = functools.partial(sources.read_blob, BlobKind.CHAIN)
-    history, history_losses = select_history(
-        sources, collect_rosters(blobs, read_blob, verifier).tree, verifier, request.max_version
-    )
+    tree = collect_rosters(blobs, read_blob, verifier).tree
+    used_numbers = list(_list_used_numbers(sources, logs))
+    unused_epochs = ignore_unused_epochs(sources, tree, request.max_version)
+    history, history_losses = select_history(sources, tree, verifier, request.max_version)
     head_roster_hash = history.find_head_roster()
-    rosters = collect_rosters([*blobs, sources.require_blob(BlobKind.CHAIN, head_roster_hash)], read_blob, verifier)
+    blobs.append(sources.require_blob(BlobKind.CHAIN, head_roster_hash))
+    rosters = collect_rosters(blobs, read_blob, verifier)
     parent_name = rosters.find_newest_descendant(head_roster_hash)
+    base_name = rosters.tree.find_base(head_roster_hash)
+    admin_fingerprints = {
+        read_fingerprint(signer.certificate),
+        *list_admin_fingerprints(rosters.tree.rosters[base_name]),
+    }
+    rosters = collect_rosters(blobs, read_blob, verifier, admin_fingerprints)
+    base_name = rosters.tree.find_base(head_roster_hash)
 
     unix_time, prepare_times = time.time(), [item.unix_time for item in participants.values()]
-    known_numbers = _list_known_numbers(history, rosters.tree, logs)
+    known_numbers = [*used_numbers, *(roster.number for roster in rosters.tree.rosters.values())]
     number = choose_epoch_number(unix_time, prepare_times, known_numbers, request.first_version)
-    roster = replace(_create_roster(rosters.tree, signer, participants), number=number, parent=parent_name)
+    roster = replace(_create_roster(rosters.tree, base_name, signer, participants), number=number, parent=parent_name)
     version = history.head_version  # A withdrawn version supplies the parameters only if the admin names it.
     if version != request.max_version or version not in history.complete_versions:
         version = history.find_newest_complete_version()
@@ -101,9 +115,9 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     rollback = Rollback(
         version, history.read_manifest(version).record_hash, snapshot.model_hash, signer.identity.member_id
     )
-    entries = _list_pending_updates(history)
+    entries, lost_updates = _select_pending_updates(history)
     result = _compute_first_version(history, roster, encode_object(signed_rosters[0]), rollback, entries)
-    pins, lost_pins = _select_pins(history, logs)
+    pins, lost_pins = select_pins(history, logs)
     if history_losses or lost_pins:
         check_files_readable(sources, [*history_losses, *lost_pins])
 
@@ -117,7 +131,9 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
         for signed in signed_rosters:
             own_log.save_roster(signed)
     changes = _describe_roster_changes(rosters.tree.rosters[head_roster_hash], roster)
-    losses = [*history_losses, *lost_pins, *_describe_lost_rollbacks(history, logs)]
+    epoch_numbers = {item.epoch_number for item in rosters.tree.rosters.values()}
+    losses = [*history_losses, *lost_updates, *lost_pins, *describe_lost_rollbacks(history, logs, epoch_numbers)]
+    losses += [f"the setting {conflict}" for conflict in rosters.tree.merge_branches(base_name)[1]]
     other_admin_ids = sorted(roster.select_members(Role.ADMIN).keys() - {signer.identity.member_id})
     return RestoreReport(
         number,
@@ -129,6 +145,7 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
         changes,
         losses,
         other_admin_ids,
+        unused_epochs,
     )
 
 
@@ -154,37 +171,49 @@ def _read_participants(directories: Sequence[Path], verifier: Verifier) -> dict[
     return participants
 
 
-def _list_known_numbers(history: History, tree: RosterTree, logs: Sequence[AdminLog]) -> Iterator[int]:
-    yield from history.sources.list_committed_versions().values()
-    yield from (max(ledger.seal.version, ledger.control.min_version) for ledger in history.sources.ledgers)
-    yield from (roster.number for roster in tree.rosters.values())
+def _list_used_numbers(sources: Sources, logs: Sequence[AdminLog]) -> Iterator[int]:
+    yield from sources.list_committed_versions().values()
+    yield from (max(ledger.seal.version, ledger.control.min_version) for ledger in sources.ledgers)
     yield from (number for log in logs for number in (*log.list_pins(), *log.read_rollbacks()))
 
 
-def _create_roster(tree: RosterTree, signer: Signer, participants: Mapping[str, Participant]) -> Roster:
+def _create_roster(tree: RosterTree, base_name: str, signer: Signer, participants: Mapping[str, Participant]) -> Roster:
     admin = signer.identity.member_id, read_fingerprint(signer.certificate)
     roster = select_members(
-        tree, admin, {key: read_fingerprint(item.certificate) for key, item in participants.items()}
+        tree, base_name, admin, {key: read_fingerprint(item.certificate) for key, item in participants.items()}
     )
     if len(participants) > 1 and not all(item.has_etcd for item in participants.values()):
         raise InputError("an embedded store has exactly one replica")
+    for member_id, participant in participants.items():
+        if participant.has_etcd and roster.members[member_id].peer_url is None:
+            raise InputError(
+                f"{member_id} is an embedded store, which has no peer_url; remove [etcd] from its file and prepare it "
+                "again, or pass an export to `volary consortium create --model` for a store on etcd"
+            )
     check_roster(roster)
     return roster
 
 
-def _list_pending_updates(history: History) -> tuple[BufferEntry, ...]:
-    """Return the acknowledged updates that the ledger lists, and that have no outcome in `history`."""
-    entries = {update_id: entry.update for update_id, entry in history.ledger.pending.items()}
-    for *_, record in history.iterate_versions(history.ledger.head.version + 1) if entries else ():
-        for entry in list_entries(decode_object(record, VersionRecord)):
-            entries.pop(entry.update_id, None)
-    return tuple(entries.values())
+def _select_pending_updates(history: History) -> tuple[tuple[BufferEntry, ...], list[str]]:
+    """Return the acknowledged updates that any ledger lists as pending, and that have no outcome in `history`.
+
+    A version holds one update per trainer, so also return a message for each further one.
+    """
+    ledgers = [*sorted(history.sources.ledgers, key=rank_ledger), history.ledger]
+    entries = [entry.update for ledger in ledgers for entry in ledger.pending.values()]
+    update_ids = {entry.update_id for entry in entries}
+    for *_, record in history.iterate_versions(min(entry.base_version for entry in entries) + 1) if entries else ():
+        update_ids.difference_update(entry.update_id for entry in list_entries(decode_object(record, VersionRecord)))
+    selected = {entry.trainer: entry for entry in entries if entry.update_id in update_ids}
+    update_ids.difference_update(entry.update_id for entry in selected.values())
+    losses = {f"the update {entry.update_id} of {entry.trainer}" for entry in entries if entry.update_id in update_ids}
+    return tuple(selected.values()), sorted(losses)
 
 
 def _compute_first_version(
     history: History, roster: Roster, roster_data: bytes, rollback: Rollback, entries: tuple[BufferEntry, ...]
 ) -> StepResult:
-    """It is an ordinary rollback, so every member can recompute it. It rejects `entries` as stale."""
+    """It is an ordinary rollback, so every member can recompute it. It rejects `entries` as `rolled_back`."""
     parameters = roster.parameters
     seal = Seal(
         version=roster.number,
@@ -194,7 +223,8 @@ def _compute_first_version(
         roster_hash=compute_hash(roster_data),
         buffer_size=parameters.buffer_size,
         max_byzantine_count=parameters.max_byzantine_count,
-        max_staleness=parameters.max_staleness,
+        # The step computes staleness from the numbers, which would count the skipped ones.
+        max_staleness=roster.number if entries else parameters.max_staleness,
         rule=parameters.rule,
         rule_version=RULE_VERSION,
         time=time.time(),
@@ -205,19 +235,3 @@ def _compute_first_version(
         return [roster_data if name == seal.roster_hash else history.sources.require_blob(kind, name) for name in names]
 
     return asyncio.run(compute_version(SealedBuffer(history.hashes[history.head_version], seal, entries), read_blobs))
-
-
-def _select_pins(history: History, logs: Sequence[AdminLog]) -> tuple[list[int], list[str]]:
-    """Return the pins that survive, and a message for each other one."""
-    saved_pins = {version for log in logs for version in log.list_pins(dict(history.ledger.unpin_counts))}
-    pins = {*history.ledger.saved_pins, *saved_pins}
-    losses = [f"the pin of version {version}" for version in sorted(pins - history.complete_versions)]
-    return sorted(pins & history.complete_versions), losses
-
-
-def _describe_lost_rollbacks(history: History, logs: Sequence[AdminLog]) -> Iterator[str]:
-    rollbacks = history.ledger.control.rollbacks
-    for log in logs:
-        rollbacks |= log.read_rollbacks()
-    for version, restored_version in sorted(rollbacks.items() - history.rollbacks.items()):
-        yield f"the rollback to version {restored_version} in version {version}; repeat it if it is still needed"

@@ -1,7 +1,7 @@
 """Verifies rosters from backups, disks and admins' logs, which may be incomplete and may have branches."""
 
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from volary.identity.certificates import read_fingerprint
@@ -30,10 +30,20 @@ class KnownRosters:
         return next(item for item in names if tree.rosters[item].epoch == epoch and name in tree.list_ancestors(item))
 
 
+def list_admin_fingerprints(roster: Roster) -> set[str]:
+    return {fingerprint for admin in roster.select_members(Role.ADMIN).values() for fingerprint in admin.fingerprints}
+
+
 def collect_rosters(
-    blobs: Iterable[bytes], read_blob: Callable[[str], bytes | None], verifier: Verifier
+    blobs: Iterable[bytes],
+    read_blob: Callable[[str], bytes | None],
+    verifier: Verifier,
+    admin_fingerprints: Collection[str] = (),
 ) -> KnownRosters:
-    """Return those of `blobs` and their ancestors that are authorized. A damaged or foreign one is left out."""
+    """Return those of `blobs` and their ancestors that are authorized. A damaged or foreign one is left out.
+
+    `admin_fingerprints` are the current admins, from whom a store accepts a lost roster without its parent.
+    """
     candidates: dict[str, tuple[Roster, Signed]] = {}
     pending = list(blobs)
     while pending:
@@ -46,7 +56,7 @@ def collect_rosters(
     rosters: dict[str, Roster] = {}
     rooted_names: set[str] = set()
     for name, (roster, signed) in sorted(candidates.items(), key=lambda item: item[1][0].number):
-        if _is_authorized(roster, signed, rosters, roster.parent in candidates, verifier):
+        if _is_authorized(roster, signed, rosters, roster.parent in candidates, verifier, admin_fingerprints):
             rosters[name] = roster
             if roster.parent is None or roster.parent in rooted_names:
                 rooted_names.add(name)
@@ -54,9 +64,14 @@ def collect_rosters(
 
 
 def _is_authorized(
-    roster: Roster, signed: Signed, earlier: dict[str, Roster], has_parent: bool, verifier: Verifier
+    roster: Roster,
+    signed: Signed,
+    earlier: dict[str, Roster],
+    has_parent: bool,
+    verifier: Verifier,
+    admin_fingerprints: Collection[str],
 ) -> bool:
-    """Without its parent, a roster needs an admin of the last known roster of its epoch."""
+    """Without its parent, a roster needs a current admin, or one of the last known roster of its epoch."""
     if roster.parent is None or has_parent or roster.is_epoch_start:
         try:
             validate_roster_change(earlier.get(roster.parent or ""), roster.parent, signed, verifier)
@@ -64,5 +79,5 @@ def _is_authorized(
             return False
         return True
     previous = [item for item in earlier.values() if item.epoch == roster.epoch and item.number < roster.number][-1:]
-    admins = [admin for item in previous for admin in item.select_members(Role.ADMIN).values()]
-    return any(read_fingerprint(signed.certificate) in admin.fingerprints for admin in admins)
+    fingerprint = read_fingerprint(signed.certificate)
+    return any(fingerprint in admin_fingerprints or fingerprint in list_admin_fingerprints(item) for item in previous)

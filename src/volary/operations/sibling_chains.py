@@ -16,8 +16,10 @@ def read_sibling_rosters(admin: Credentials, chain_id: str) -> dict[Path, Roster
     rosters = {}
     for path in sorted(admin.authority_certificate.parent.glob(f"{GENESIS_DIRECTORY_NAME}*/roster.bin")):
         if (signed := read_initial_roster(path.parent)).chain_id != chain_id:
-            *_, signed = signed, *AdminLog.open_chain(admin, signed.chain_id).read_rosters()
-            rosters[path.parent] = decode_object(signed.body, Roster)
+            saved = [signed, *AdminLog.open_chain(admin, signed.chain_id).read_rosters()]
+            # An epoch's first roster is saved before the epoch starts, which it may never do.
+            known = (decode_object(item.body, Roster) for item in reversed(saved))
+            rosters[path.parent] = next(roster for roster in known if not roster.is_epoch_start)
     return rosters
 
 

@@ -122,6 +122,8 @@ def find_seal_errors(seal: Seal, roster: Roster, started_ids: Collection[str]) -
         count, enrolments = _count_started_trainers(roster, started_ids)
         count += sum(item.trainer_count for item in enrolments if item.position not in seal.waiting_enrolments)
         lowest = _scale_parameters(roster, count)
+    if seal.rollback and seal.version == roster.epoch_number:  # It merges nothing, and follows skipped numbers.
+        seal = replace(seal, max_staleness=roster.parameters.max_staleness)
     for name in ("buffer_size", "max_byzantine_count", "max_staleness", "rule"):
         sealed, low, high = (getattr(item, name) for item in (seal, lowest, roster.parameters))
         if not low <= sealed <= high:

@@ -11,7 +11,7 @@ REJECTION_DESCRIPTIONS = {
     "stale": "its base version was more than S versions old",
     "revoked": "its trainer was removed from the roster",
     "enrolment_waiting": "too few of the trainers that were enrolled with it have started",
-    "rolled_back": "an admin rolled the model back while it was pending",
+    "rolled_back": "an admin rolled the model back, or restored the store, while it was pending",
     "buffer_discarded": "stale or revoked updates kept the buffer below K",
     "payload_unavailable": "every replica had lost its payload",
     "payload_malformed": "its payload could not be decoded",

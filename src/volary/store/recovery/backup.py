@@ -6,6 +6,7 @@ name only when it is complete and durable.
 
 import contextlib
 import math
+import re
 import shutil
 import tempfile
 import time
@@ -14,13 +15,26 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import create_directory, list_files, read_file_if_readable, sync_directory, write_file_atomically
+from volary.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    list_files,
+    read_file_if_readable,
+    sync_directory,
+    write_file_atomically,
+)
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.version_ranges import VersionRanges, collect_ranges
 from volary.store.recovery.history import History
-from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, MAX_COPY_AGE_SECONDS, read_ledgers, write_ledger_copy
+from volary.store.recovery.ledger_copy import (
+    LEDGER_COPY_NAME,
+    MAX_COPY_AGE_SECONDS,
+    read_ledger_copy,
+    read_ledgers,
+    write_ledger_copy,
+)
 from volary.store.recovery.segment_sources import SegmentSources
 from volary.store.recovery.sources import (
     PACK_DIRECTORY,
@@ -54,6 +68,14 @@ class BackupDescription(msgspec.Struct):
     """Those that could be rebuilt when the backup was written, so that an audit detects later damage."""
     unreadable_paths: Sequence[str] = ()
     """At the replica."""
+    version: int | None = None
+    """The one that `write_backup` reported. Release 0.8.0 wrote neither this field nor the following ones."""
+    file_hashes: dict[str, str] = {}
+    """By relative path. Segments have their own checksums."""
+    checksum: str = ""
+
+    def compute_checksum(self) -> str:
+        return compute_hash(encode_object(msgspec.structs.replace(self, checksum="")))
 
 
 class BackupSummary(msgspec.Struct, frozen=True):
@@ -64,6 +86,8 @@ class BackupSummary(msgspec.Struct, frozen=True):
     age_seconds: float | None
     """Since the replica last had a quorum. None if it had one during the backup, or if that is not known."""
     unreadable_paths: Sequence[str]
+    missing_head: int | None
+    """The ledger's head, if the replica lacks its manifest. No certificate then covers any version of the backup."""
 
 
 @contextlib.contextmanager
@@ -76,11 +100,57 @@ def create_backup_directory(path: Path, description: BackupDescription) -> Itera
     try:
         create_layout(staging)
         yield staging
+        description.file_hashes = {
+            str(item.relative_to(staging)): _get_named_hash(item) or compute_hash(item.read_bytes())
+            for item in _list_hashed_files(staging)
+        }
+        description.checksum = description.compute_checksum()
         write_file_atomically(staging / DESCRIPTION_NAME, encode_object(description))
         staging.replace(path)
         sync_directory(parent)
     finally:
         shutil.rmtree(staging, ignore_errors=True)
+
+
+def _list_hashed_files(directory: Path) -> list[Path]:
+    """Return the files that `copy_files` reads, except the segments."""
+    return [
+        *(
+            path
+            for kind in (BlobKind.CHAIN, BlobKind.DELTA, BlobKind.CHUNK)
+            for path in list_blob_files(directory, kind)
+        ),
+        *list_files(directory / PACK_DIRECTORY, "*.pack"),
+        *list_files(directory / SNAPSHOT_DIRECTORY, "*.*.*"),
+        *(path for name in (*ROSTER_NAMES, f"{LEDGER_COPY_NAME}*") for path in list_files(directory, name)),
+    ]
+
+
+def _get_named_hash(path: Path) -> str | None:
+    """The name of a blob, a pack or a snapshot ends with the hash of its content."""
+    return match[1] if (match := re.search(r"([0-9a-f]{64})(\.pack)?$", path.name)) else None
+
+
+def list_damaged_ledgers(directory: Path) -> list[str]:
+    paths = list_files(directory, f"{LEDGER_COPY_NAME}*")
+    return [path.name for path in paths if path.suffix != TEMPORARY_SUFFIX and read_ledger_copy(path) is None]
+
+
+def list_damaged_files(directory: Path) -> list[str]:
+    """Return the relative path of each file that is missing or differs from its hash, also if no version needs it."""
+    description, reader = read_description(directory), FileReader()
+    names = set(list_damaged_ledgers(directory))
+    if (description.checksum or description.file_hashes) and description.checksum != description.compute_checksum():
+        return sorted({*names, DESCRIPTION_NAME})
+    paths = _list_hashed_files(directory)
+    hashes = {str(path.relative_to(directory)): name for path in paths if (name := _get_named_hash(path))}
+    for name, file_hash in (hashes | description.file_hashes).items():
+        if (data := reader.read_file(directory / name)) is None or compute_hash(data) != file_hash:
+            names.add(name)
+    for segment, [path] in SegmentSources([directory], set()).paths.items():
+        if not is_segment_intact(path, segment):
+            names.add(str(path.relative_to(directory)))
+    return sorted(names)
 
 
 def create_layout(directory: Path) -> None:
@@ -106,7 +176,9 @@ def open_backup(directory: Path) -> History:
     return History(Sources([directory]))
 
 
-def write_backup(data_directory: Path, path: Path, previous: Path | None = None) -> BackupSummary:
+def write_backup(
+    data_directory: Path, path: Path, previous: Path | None = None, archive_directory: Path | None = None
+) -> BackupSummary:
     """Raise InputError, and write nothing, if the data directory holds no version that can be rebuilt.
 
     The intact segments that the backup `previous` has become hard links to its files.
@@ -117,12 +189,12 @@ def write_backup(data_directory: Path, path: Path, previous: Path | None = None)
     age_seconds, description = _wait_for_ledger_copy(data_directory / LEDGER_COPY_NAME), BackupDescription()
     with create_backup_directory(path, description) as staging:
         if previous is not None:
-            _link_segments(data_directory, previous, staging)
+            _link_segments(SegmentSources([data_directory], set(), archive_directory), previous, staging)
         # Copying the archive may take hours, after which the files that the ledger names must still exist.
-        _copy_segments([data_directory], staging, reader := FileReader())
+        _copy_segments([data_directory], staging, reader := FileReader(), archive_directory)
         # The replica may lack the head's files yet, or replace a file during the copy. A further pass adds those.
         for pass_number in range(1, _MAX_PASS_COUNT + 1):
-            unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
+            unreadable_paths = copy_files([data_directory], staging, age_seconds is None, archive_directory)
             description.unreadable_paths = sorted({*unreadable_paths, *map(str, reader.unreadable_paths)})
             try:
                 history = History(Sources([staging]))
@@ -132,7 +204,7 @@ def write_backup(data_directory: Path, path: Path, previous: Path | None = None)
                 continue
             if history.complete_versions >= {max(0, history.ledger.head.version), *history.ledger.saved_pins}:
                 break
-        version = history.find_newest_complete_version(
+        description.version = version = history.find_newest_complete_version(
             history.ledger.head.version if history.ledger.is_initialized else math.inf
         )
         description.complete_versions = collect_ranges(history.complete_versions)
@@ -143,6 +215,7 @@ def write_backup(data_directory: Path, path: Path, previous: Path | None = None)
         sorted(pins - history.complete_versions),
         age_seconds,
         description.unreadable_paths,
+        history.ledger.head.version if history.ledger.head.version > history.head_version else None,
     )
 
 
@@ -157,7 +230,9 @@ def _wait_for_ledger_copy(path: Path) -> float | None:
     return None
 
 
-def copy_files(directories: Sequence[Path], target: Path, is_running: bool = False) -> list[str]:
+def copy_files(
+    directories: Sequence[Path], target: Path, is_running: bool = False, archive_directory: Path | None = None
+) -> list[str]:
     """Copy the intact files of `directories` and their ledgers. Return the paths of the unreadable ones.
 
     A running replica writes a version's blobs before the ledger names it, and a pack or a segment before it
@@ -175,9 +250,10 @@ def copy_files(directories: Sequence[Path], target: Path, is_running: bool = Fal
 
     for directory in directories:
         for path, snapshot in sorted(reader.list_snapshots(directory), key=lambda item: -item[1].version):
-            copy_blobs(
-                BlobKind.CHUNK, map(get_blob_directory(directory, BlobKind.CHUNK).joinpath, snapshot.chunk_hashes)
-            )
+            for other in directories:
+                copy_blobs(
+                    BlobKind.CHUNK, map(get_blob_directory(other, BlobKind.CHUNK).joinpath, snapshot.chunk_hashes)
+                )
             write_file_atomically(target / SNAPSHOT_DIRECTORY / path.name, encode_object(snapshot))
     ledgers = [ledger for directory in directories for ledger in read_ledgers(directory, is_running)]
     for index, ledger in enumerate(ledgers):
@@ -188,14 +264,19 @@ def copy_files(directories: Sequence[Path], target: Path, is_running: bool = Fal
         for kind in (BlobKind.DELTA, BlobKind.CHAIN):
             copy_blobs(kind, list_blob_files(directory, kind))
         for path in list_files(directory / PACK_DIRECTORY, "*.pack"):
-            copy_file(path, target / PACK_DIRECTORY / path.name, reader.read_file)
-    _copy_segments(directories, target, reader)
+            # The intact blobs of a damaged pack are kept. It gets its own name, so that it replaces no intact copy.
+            if not (target / PACK_DIRECTORY / path.name).exists() and (data := reader.read_file(path)) is not None:
+                write_file_atomically(target / PACK_DIRECTORY / f"{compute_hash(data)}.pack", data)
+    _copy_segments(directories, target, reader, archive_directory)
     return sorted(map(str, reader.unreadable_paths))
 
 
-def _copy_segments(directories: Sequence[Path], target: Path, reader: FileReader) -> None:
+def _copy_segments(
+    directories: Sequence[Path], target: Path, reader: FileReader, archive_directory: Path | None
+) -> None:
     """Of a damaged segment, the remaining parts are kept for a restore, and the file counts as unreadable."""
-    sources, archive = SegmentSources(directories, reader.unreadable_paths), target / ARCHIVE_DIRECTORY_NAME
+    sources = SegmentSources(directories, reader.unreadable_paths, archive_directory)
+    archive = target / ARCHIVE_DIRECTORY_NAME
     for segment, paths in sources.paths.items():
         if not (path := archive / segment.file_name).exists():
             try:
@@ -215,9 +296,9 @@ def replace_damaged_segments(source: Path, target: Path) -> None:
             sources.copy_segment(segment, target, verifies_records=False)
 
 
-def _link_segments(data_directory: Path, previous: Path, target: Path) -> None:
+def _link_segments(sources: SegmentSources, previous: Path, target: Path) -> None:
     create_directory(archive := target / ARCHIVE_DIRECTORY_NAME)
-    for segment in SegmentSources([data_directory], set()).paths:
+    for segment in sources.paths:
         if is_segment_intact(path := previous / ARCHIVE_DIRECTORY_NAME / segment.file_name, segment):
             (archive / path.name).hardlink_to(path)
     sync_directory(archive)

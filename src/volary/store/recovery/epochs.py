@@ -1,9 +1,11 @@
 """The decisions of a restore. No I/O.
 
 Invariant: an epoch starts only if each of its replicas has installed it with an unused nonce, its number exceeds that
-of every version and roster before it, and its roster lists no certificate that any known roster has revoked.
+of every version and roster before it, and its roster lists no certificate that any known roster has revoked. An epoch's
+first roster is signed before the epoch starts, which it may never do, so no setting is taken from it in another branch.
 """
 
+import functools
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
@@ -12,6 +14,15 @@ from msgspec.structs import replace
 from volary.identity.roster import MAX_FINGERPRINT_COUNT
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Epoch, Member, Role, Roster, get_bank
+from volary.store.recovery.roster_fields import (
+    SettingKey,
+    copy_settings,
+    describe_setting,
+    get_setting,
+    list_setting_keys,
+    merge_enrolments,
+    merge_policies,
+)
 
 VERSIONS_PER_SECOND = 1000
 """More than any store commits, since each version needs two fsynced transactions and a step."""
@@ -119,28 +130,84 @@ class RosterTree:
             names.append(parent_name)
         return names
 
-    def merge_branches(self, preferred_name: str | None = None) -> Roster:
-        """Return the roster `preferred_name`, by default the newest, with every branch's members and revocations.
+    def find_base(self, name: str) -> str:
+        """Return the newest roster that a store has confirmed, and that is `name` or descends from it."""
+        names = (other for other in reversed(self.rosters) if other == name or not self.rosters[other].is_epoch_start)
+        return next(other for other in names if name in self.list_ancestors(other))
+
+    def merge_branches(self, base_name: str) -> tuple[Roster, list[str]]:
+        """Return the roster `base_name` with every branch's changes, and the settings that conflict with that result.
 
         Its replicas stay as they are.
         """
-        leaves = [self.rosters[name] for name in self.leaf_names]
-        base = self.rosters[preferred_name] if preferred_name else leaves[-1]
+        base, branch_names = self.rosters[base_name], self._list_branches(base_name)
+        leaves, branches = ([self.rosters[name] for name in names] for names in (self.leaf_names, branch_names))
         members: dict[str, Member] = {}
-        for roster in (*leaves, base):
+        for roster in (*sorted(leaves, key=lambda leaf: not leaf.is_epoch_start), base):
             for member_id, member in roster.members.items():
                 if member.role is not Role.REPLICA and (merged := self._merge_member(members.get(member_id), member)):
                     members[member_id] = merged
-        trainer_ids = [key for key, member in members.items() if member.role is Role.TRAINER]
-        limit = max([base.parameters.max_trainers_per_bank, *Counter(map(get_bank, trainer_ids)).values()])
-        parameters = replace(base.parameters, max_trainers_per_bank=limit)
-        merged_roster = replace(base, parameters=parameters, members=members | base.select_members(Role.REPLICA))
-        if policies := [leaf.privacy for leaf in leaves if leaf.privacy]:
-            policy = min(policies, key=lambda item: (not item.is_closed, item.epsilon, item.delta))
-            merged_roster = replace(merged_roster, privacy=policy)
+        roster, conflicts = self._merge_settings(replace(base, members=members), base_name, branch_names)
+        trainer_ids = set(roster.select_members(Role.TRAINER))
+        limit = max([roster.parameters.max_trainers_per_bank, *Counter(map(get_bank, trainer_ids)).values()])
+        roster = replace(
+            merge_enrolments(roster, branches, trainer_ids - base.members.keys()),
+            parameters=replace(roster.parameters, max_trainers_per_bank=limit),
+            members=roster.members | base.select_members(Role.REPLICA),
+        )
+        if policies := [item.privacy for item in (base, *branches, *leaves) if item.privacy]:
+            roster = replace(roster, privacy=(merged_policy := merge_policies(policies)))
+            conflicts += [
+                f"the schedule of the privacy policy in roster {item.number}, {item.privacy}"
+                for item in branches
+                if item.privacy and not merged_policy.can_replace(item.privacy)
+            ]
         if any(leaf.requires_certificates for leaf in leaves):
-            return replace(merged_roster, requires_certificates=True)
-        return merged_roster
+            roster = replace(roster, requires_certificates=True)
+        return roster, conflicts
+
+    def _list_branches(self, base_name: str) -> list[str]:
+        """Return the last confirmed roster of each branch that does not lead to `base_name`, newest first."""
+        names = {
+            next((name for name in self.list_ancestors(leaf) if not self.rosters[name].is_epoch_start), base_name)
+            for leaf in self.leaf_names
+        }
+        return [name for name in reversed(self.list_diverged_names(base_name)) if name in names]
+
+    def list_diverged_names(self, name: str) -> list[str]:
+        """Return the rosters that share an ancestor with `name` and do not lead to it, oldest first."""
+        ancestors = self.list_ancestors(name)
+        related_names = dict.fromkeys(ancestors, False)
+        for other in self.rosters:
+            if other not in related_names and self._parents.get(other) in related_names:
+                related_names[other] = True
+        return [other for other, is_diverged in related_names.items() if is_diverged]
+
+    def _merge_settings(self, roster: Roster, base_name: str, branch_names: list[str]) -> tuple[Roster, list[str]]:
+        """A three-way merge. A branch's value applies unless the selected branch has changed it since their fork."""
+        source_names: dict[SettingKey, str] = {}
+        conflicts = []
+        list_ancestors = functools.cache(self.list_ancestors)
+        for name in branch_names:
+            branch, ancestors = self.rosters[name], set(list_ancestors(name))
+            for key in list_setting_keys(branch):
+                source_name, value = source_names.get(key, base_name), get_setting(branch, key)
+                if key[0] is not None and (
+                    key[0] not in roster.members or roster.members[key[0]].role is not branch.members[key[0]].role
+                ):
+                    continue
+                values = []
+                for other in list_ancestors(source_name):
+                    values.append(get_setting(self.rosters[other], key))
+                    if other in ancestors or values[-1] == value:
+                        break
+                if value in values:
+                    continue
+                if len(set(values)) == 1:
+                    source_names[key] = name
+                else:
+                    conflicts.append(describe_setting(branch, key))
+        return copy_settings(roster, {key: self.rosters[name] for key, name in source_names.items()}), conflicts
 
     def _merge_member(self, other: Member | None, member: Member) -> Member | None:
         others = other.fingerprints if other and other.role is member.role else ()
@@ -151,13 +218,15 @@ class RosterTree:
         accepted = [item for item in dict.fromkeys(fingerprints) if not self.is_revoked(item)]
         return replace(member, fingerprints=tuple(accepted[-MAX_FINGERPRINT_COUNT:])) if accepted else None
 
-    def find_member(self, member_id: str, role: Role) -> Member | None:
-        """Return the entry in the newest roster that has one."""
-        members = (roster.select_members(role).get(member_id) for roster in reversed(self.rosters.values()))
-        return next(filter(None, members), None)
+    def find_replica(self, base_name: str, member_id: str, fingerprint: str) -> Member | None:
+        """Prefer an entry with `fingerprint` to others, and `base_name` to the newest confirmed roster."""
+        confirmed = [roster for roster in reversed(self.rosters.values()) if not roster.is_epoch_start]
+        entries = (roster.members.get(member_id) for roster in (self.rosters[base_name], *confirmed))
+        replicas = [member for member in entries if member and member.role is Role.REPLICA]
+        return min(replicas, key=lambda member: fingerprint not in member.fingerprints, default=None)
 
 
-def select_members(tree: RosterTree, admin: tuple[str, str], replicas: Mapping[str, str]) -> Roster:
+def select_members(tree: RosterTree, base_name: str, admin: tuple[str, str], replicas: Mapping[str, str]) -> Roster:
     """Return the merged roster with exactly `replicas`, and with `admin`. Each is a member ID with a fingerprint.
 
     Their certificates count even if their renewal is lost, since the authority's holder presents them.
@@ -165,11 +234,11 @@ def select_members(tree: RosterTree, admin: tuple[str, str], replicas: Mapping[s
     for member_id, fingerprint in (admin, *replicas.items()):
         if tree.is_revoked(fingerprint):
             raise InputError(f"this certificate of {member_id} was revoked, so it cannot take part in a restore")
-    roster = tree.merge_branches()
+    roster, _ = tree.merge_branches(base_name)
     members = {key: member for key, member in roster.members.items() if member.role is not Role.REPLICA}
     members[admin[0]] = _add_fingerprint(members.get(admin[0], Member(Role.ADMIN, ())), admin[1])
     for member_id, fingerprint in replicas.items():
-        if (member := tree.find_member(member_id, Role.REPLICA)) is None:
+        if (member := tree.find_replica(base_name, member_id, fingerprint)) is None:
             raise InputError(f"no roster lists the replica {member_id}; add the `.changes` directory of its admin")
         accepted = tuple(item for item in member.fingerprints if not tree.is_revoked(item))
         members[member_id] = _add_fingerprint(replace(member, fingerprints=accepted), fingerprint)
@@ -180,15 +249,3 @@ def _add_fingerprint(member: Member, fingerprint: str) -> Member:
     if fingerprint in member.fingerprints:
         return member
     return replace(member, fingerprints=(*member.fingerprints, fingerprint)[-MAX_FINGERPRINT_COUNT:])
-
-
-def list_differences(old: Roster, new: Roster) -> list[str]:
-    """Describe the changes of the members and the parameters."""
-    lines = ["changed the parameters"] if old.parameters != new.parameters else []
-    for member_id in sorted(old.members.keys() | new.members.keys()):
-        before, after = old.members.get(member_id), new.members.get(member_id)
-        if before is None or after is None:
-            lines.append(f"{'added' if after else 'revoked'} {member_id}")
-        elif set(before.fingerprints) != set(after.fingerprints):
-            lines.append(f"changed the certificates of {member_id}")
-    return lines

@@ -13,7 +13,7 @@ from volary.protocol.chain import Genesis, Manifest, Snapshot
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
-from volary.store.ledger.view import LedgerView
+from volary.store.ledger.view import LedgerHead, LedgerView
 from volary.store.recovery.sources import Sources
 from volary.store.segments.catalog import Catalog, Segment
 
@@ -26,7 +26,8 @@ class History:
     ) -> None:
         """Select the newest intact chain that ends at one of `head_names`, by default at any committed version.
 
-        Raise InputError if a hole in the chain would cost a later snapshot, unless `max_version` excludes that.
+        Of two with the same number, the one that an earlier name leads to is selected. Raise InputError if a hole in
+        the chain would cost a later snapshot, unless `max_version` excludes that.
         """
         self.sources = sources
         self.hashes, self.segments = _select_chain(
@@ -41,8 +42,9 @@ class History:
         self.genesis = decode_object(sources.require_blob(BlobKind.CHAIN, self.genesis_hash), Genesis)
         self._layout = Layout(self.genesis.tensor_shapes)
         ledgers = [item for item in sources.ledgers if self.hashes.get(item.head.version) in (None, item.head.hash)]
-        self.ledger = max(ledgers, key=rank_ledger, default=None) or LedgerView()
-        """The newest one that does not contradict this history. It may be behind or ahead of it."""
+        own_ledgers = (item for item in ledgers if self.find_common_version(item.head) >= self._limit_head(item.head))
+        self.ledger = max(own_ledgers, key=rank_ledger, default=None) or LedgerView()
+        """The newest one whose head is an ancestor or a descendant of this history's head."""
         self.rollbacks: dict[int, int] = {}
         self.complete_versions: set[int] = set()
         """Those whose parameters can be rebuilt."""
@@ -56,6 +58,25 @@ class History:
             if last in self.hashes or last + 1 in self.hashes or last + 1 not in ledger.control.rollbacks
         ]
         self.lost_versions: VersionRanges = merge_ranges([*lost_ranges, *self._scan_versions()])
+
+    def _limit_head(self, head: LedgerHead) -> int:
+        return min(head.version, self.head_version)
+
+    def find_common_version(self, head: LedgerHead) -> int:
+        """Return the newest version of this history that is `head` or its ancestor.
+
+        If a manifest in between is missing, the versions below it count as common unless its hash contradicts that.
+        """
+        sources, version, name = self.sources, head.version, head.hash
+        for ancestor_name, ancestor_version in _limit_versions(sources, [name], self.head_version).items():
+            version, name = ancestor_version, ancestor_name
+        while self.hashes.get(version) != name:
+            sources.segments.register_ancestors(name)
+            if (manifest := sources.read_manifest(name)) is None or manifest.parent is None:
+                return 0 if version in self.hashes else max(item for item in self.hashes if item < version)
+            parent = sources.read_manifest(name := manifest.parent)
+            version = parent.version if parent else manifest.version - 1
+        return version
 
     def _scan_versions(self) -> Iterator[tuple[int, int]]:
         """Yield the numbers that earlier restores have skipped."""
@@ -182,7 +203,7 @@ def _select_chain(sources: Sources, committed_versions: dict[str, int]) -> tuple
     """Return the hashes and the segments up to the highest of `committed_versions` whose ancestors are all intact."""
     broken_names: set[str] = set()
     checked_rosters: set[str] = set()
-    for head_name in sorted(committed_versions, key=lambda name: (committed_versions[name], name), reverse=True):
+    for head_name in sorted(committed_versions, key=lambda name: -committed_versions[name]):
         hashes: dict[int, str] = {}
         segments: list[Segment] = []
         name: str | None = head_name

@@ -23,6 +23,7 @@ from volary.store.ledger.view import (
     VERIFICATION_PREFIX,
     Control,
     LedgerHead,
+    LedgerView,
     Loss,
     encode_versioned,
 )
@@ -30,6 +31,13 @@ from volary.store.metadata.interface import Entry, ReadResult
 from volary.store.recovery.history import History
 
 _REVISION = 1
+
+
+def is_initial_ledger(ledger: LedgerView) -> bool:
+    """Return whether `ledger` still has the head of `create_initial_ledger`. Starting the epoch writes it again."""
+    entries = ledger.get_content().entries
+    is_first_version = ledger.head.version == ledger.control.epoch > 0 and ledger.seal.rollback
+    return bool(is_first_version) and any(item.key == HEAD_KEY and item.revision == _REVISION for item in entries)
 
 
 def create_initial_ledger(history: History, manifest_data: bytes, roster: Roster, pins: Sequence[int]) -> ReadResult:

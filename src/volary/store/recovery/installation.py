@@ -48,9 +48,17 @@ _RETIRED_PREFIX = "retired-"
 _KEPT_NAMES = ("lock", "ballast", "lost+found", NONCE_NAME, LATER_ROSTER_NAME)
 
 
-def _read_nonce(directory: Path) -> str | None:
-    data = read_file_if_readable(directory / NONCE_NAME)
+def _read_file_hash(path: Path) -> str | None:
+    data = read_file_if_readable(path)
     return None if data is None else compute_hash(data)
+
+
+def _read_nonce(directory: Path) -> str | None:
+    return _read_file_hash(directory / NONCE_NAME)
+
+
+def is_epoch_unstarted(directory: Path) -> bool:
+    return (directory / INITIAL_LEDGER_NAME).exists()
 
 
 def check_can_serve(directory: Path) -> None:
@@ -72,8 +80,13 @@ def prepare_restore(config: StoreConfig, path: Path) -> None:
     data = secrets.token_bytes(32)
     nonce = _read_nonce(directory) or compute_hash(data)
     participant = Participant(nonce, Signer(config.credentials).certificate, config.etcd is not None, time.time())
+    # An interrupted move may have separated a database from its log.
+    for label in filter(None, [nonce, _read_file_hash(directory / LATER_ROSTER_NAME)]):
+        if list_files(directory, f"{_RETIRED_PREFIX}{label[:16]}.partial"):
+            _retire_files(directory, label[:16])
+    directories = [directory, *list_files(directory, f"{_RETIRED_PREFIX}*")]
     with create_backup_directory(path, description := BackupDescription(participant)) as staging:
-        description.unreadable_paths = copy_files([directory, *list_files(directory, f"{_RETIRED_PREFIX}*")], staging)
+        description.unreadable_paths = copy_files(directories, staging, archive_directory=config.archive_directory)
         if is_new:
             write_file_atomically(directory / NONCE_NAME, data)
 

@@ -31,11 +31,15 @@ _CACHED_ITEM_COUNT = 4
 class SegmentSources:
     """Each method raises IntegrityError if no copy of a part that it needs is intact."""
 
-    def __init__(self, directories: Sequence[Path], unreadable_paths: set[Path]) -> None:
+    def __init__(
+        self, directories: Sequence[Path], unreadable_paths: set[Path], archive_directory: Path | None = None
+    ) -> None:
+        """`archive_directory` is read too, since the link to it in a data directory may be lost or outdated."""
         self._unreadable_paths = unreadable_paths
         self.paths: defaultdict[Segment, list[Path]] = defaultdict(list)
-        for directory in directories:
-            for path in list_files(directory / ARCHIVE_DIRECTORY_NAME, "*.segment"):
+        archives = [*(directory / ARCHIVE_DIRECTORY_NAME for directory in directories), archive_directory]
+        for archive in {archive.resolve(): archive for archive in archives if archive}.values():
+            for path in list_files(archive, "*.segment"):
                 if segment := parse_segment_name(path.name):
                     self.paths[segment].append(path)
         self.by_hash = {segment.hash: segment for segment in self.paths}

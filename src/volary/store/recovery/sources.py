@@ -93,6 +93,7 @@ class Sources:
             for name, offset, size in list_packed_blobs(self._read_pack(path))
         }
         self.ledgers: list[LedgerView] = [ledger for directory in directories for ledger in read_ledgers(directory)]
+        self._ignored_versions: set[int] = set()
         self.snapshots: dict[str, set[Snapshot]] = {}
         """By manifest hash. Honest replicas agree."""
         for directory in directories:
@@ -151,14 +152,29 @@ class Sources:
             return manifest or decode_object(self.read_blob(BlobKind.CHAIN, name) or b"", Manifest)
         return None
 
+    def ignore_epoch(self, number: int) -> None:
+        """Treat the ledger and the first version of the epoch `number` as absent."""
+        self._ignored_versions.add(number)
+        self.ledgers = [ledger for ledger in self.ledgers if ledger.control.epoch != number]
+
+    def _read_loose_manifests(self) -> dict[str, Manifest]:
+        names = {path.name for item in self.directories for path in list_blob_files(item, BlobKind.CHAIN)}
+        return self._read_manifests(names | {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys())
+
+    def _read_manifests(self, names: set[str]) -> dict[str, Manifest]:
+        manifests = ((name, self.read_manifest(name)) for name in sorted(names))
+        return {name: item for name, item in manifests if item and item.version not in self._ignored_versions}
+
     def list_committed_versions(self) -> dict[str, int]:
         """Return the number of recent versions by hash. A stored manifest may be uncommitted, but its parent is not."""
-        names = {path.name for item in self.directories for path in list_blob_files(item, BlobKind.CHAIN)}
-        names |= {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
-        committed_names = {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
-        committed_names |= self.segments.by_hash.keys() - {segment.parent for segment in self.segments.paths}
-        committed_names |= {item.parent for item in map(self.read_manifest, names) if item and item.parent}
-        return {name: item.version for name in committed_names if (item := self.read_manifest(name))}
+        names = {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
+        names |= self.segments.by_hash.keys() - {segment.parent for segment in self.segments.paths}
+        names |= {item.parent for item in self._read_loose_manifests().values() if item.parent}
+        return {name: item.version for name, item in self._read_manifests(names).items()}
+
+    def list_children(self, parent_name: str) -> dict[str, int]:
+        """Return the number of each stored successor of the recent version `parent_name` by hash, committed or not."""
+        return {name: item.version for name, item in self._read_loose_manifests().items() if item.parent == parent_name}
 
     def list_saved_rosters(self) -> list[bytes]:
         """Return the rosters that a ledger names or a replica has saved. Their signatures are not checked."""

@@ -1,0 +1,86 @@
+"""Compares rosters, and merges the privacy policies and the settings of their branches. No I/O."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, TypeAlias
+
+from msgspec.structs import asdict, replace
+
+from volary.protocol.privacy import PrivacyPolicy
+from volary.protocol.roster import Roster
+
+SettingKey: TypeAlias = tuple[str | None, tuple[str, ...]]
+"""A member ID, or None for `Parameters`, with the names of fields that are valid only together."""
+
+_BUFFER_FIELDS = ("buffer_size", "max_byzantine_count", "minimum")
+_CHAIN_FIELDS = ("number", "parent", "epoch")
+_ROSTER_FIELD_TITLES = {"privacy": "privacy policy", "requires_certificates": "requirement of certificates"}
+_MEMBER_FIELD_TITLES = {"fingerprints": "certificates", "record_count": "record count"}
+
+
+def list_differences(old: Roster, new: Roster) -> list[str]:
+    """Describe the change of every field but those that link a roster into its chain."""
+    lines = [
+        f"changed the {_ROSTER_FIELD_TITLES.get(name, name)}"
+        for name, value in asdict(old).items()
+        if name not in (*_CHAIN_FIELDS, "members") and (value or None) != (getattr(new, name) or None)
+    ]
+    for member_id in sorted(old.members.keys() | new.members.keys()):
+        before, after = old.members.get(member_id), new.members.get(member_id)
+        if before is None or after is None:
+            lines.append(f"{'added' if after else 'revoked'} {member_id}")
+        elif before != after:
+            lines += [
+                f"changed the {_MEMBER_FIELD_TITLES.get(name, name)} of {member_id}"
+                for name, value in asdict(before).items()
+                if (set(value) != set(after.fingerprints) if name == "fingerprints" else value != getattr(after, name))
+            ]
+    return lines
+
+
+def list_setting_keys(roster: Roster) -> Iterator[SettingKey]:
+    yield None, _BUFFER_FIELDS
+    yield from ((None, (name,)) for name in asdict(roster.parameters) if name not in _BUFFER_FIELDS)
+    yield from ((member_id, names) for member_id in roster.members for names in (("record_count",), ("url",)))
+
+
+def get_setting(roster: Roster, key: SettingKey) -> tuple[Any, ...]:
+    """Each field of an absent member is None."""
+    member_id, names = key
+    owner = roster.parameters if member_id is None else roster.members.get(member_id)
+    return tuple(getattr(owner, name, None) for name in names)
+
+
+def describe_setting(roster: Roster, key: SettingKey) -> str:
+    values = ", ".join(f"{name}={value}" for name, value in zip(key[1], get_setting(roster, key), strict=True))
+    return f"{values}{f' for {key[0]}' if key[0] else ''} in roster {roster.number}"
+
+
+def copy_settings(roster: Roster, sources: Mapping[SettingKey, Roster]) -> Roster:
+    """Return `roster` with each setting from its source."""
+    parameters, members = roster.parameters, dict(roster.members)
+    for key, source in sources.items():
+        member_id, values = key[0], dict(zip(key[1], get_setting(source, key), strict=True))
+        if member_id is None:
+            parameters = replace(parameters, **values)
+        else:
+            members[member_id] = replace(members[member_id], **values)
+    return replace(roster, parameters=parameters, members=members)
+
+
+def merge_policies(policies: Sequence[PrivacyPolicy]) -> PrivacyPolicy:
+    """Return the strictest terms of all `policies`, with the schedule of the first, which no roster can change."""
+    return replace(
+        policies[0],
+        epsilon=min(policy.epsilon for policy in policies),
+        delta=min(policy.delta for policy in policies),
+        is_closed=any(policy.is_closed for policy in policies),
+    )
+
+
+def merge_enrolments(base: Roster, others: Iterable[Roster], trainer_ids: set[str]) -> Roster:
+    """Return `base` with the enrolments of `others`, limited to `trainer_ids`."""
+    enrolments = list(base.enrolments or ())
+    for enrolment in (item for other in others for item in other.enrolments or ()):
+        if added_ids := enrolment.intersection(trainer_ids).difference(*enrolments):
+            enrolments.append(added_ids)
+    return replace(base, enrolments=tuple(enrolments)) if enrolments else base
