@@ -116,7 +116,7 @@ async def test_learner_is_promoted_only_after_a_majority_has_saved_it(tmp_path):
         await learner.wait_until_voter()
 
 
-@pytest.mark.parametrize("error", ["panic: invalid snapshot", "no space left on device"])
+@pytest.mark.parametrize("error", ["panic: snap: crc mismatch", "no space left on device"])
 async def test_cold_start_skips_a_newest_log_only_if_it_is_damaged(tmp_path, error):
     wrapper = tmp_path / "etcd"
     wrapper.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec "{find_etcd()}" "$@"\necho "{error}" >&2\nexit 1\n')

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from volary.store.supervisor.gate import Admit, Rejoin, Wait, decide_gate, select_silent_member
+from volary.store.supervisor.gate import Admit, Rejoin, Wait, decide_gate, select_resumed_members, select_silent_member
 from volary.store.supervisor.messages import DirectoryState, EtcdMember, Report
 from volary.store.supervisor.wal import LogPosition
 
@@ -59,8 +59,47 @@ def test_claim_to_serve_is_no_answer_without_a_barrier():
 
 def test_only_a_cluster_with_a_majority_of_the_roster_makes_a_member_rejoin():
     reports = {"a": create_report(), "b": create_report("b", "b", (9, 9), is_serving=True), "c": create_report()}
-    assert decide({"b": "bc"}, **reports) == Rejoin()
+    assert decide({"b": "bc", "c": "bc"}, **reports) == Rejoin()
+    assert decide({"b": "b", "c": "b"}, **reports) == Admit()
     assert decide({"b": "b"}, **reports) == Admit()
+
+
+def test_only_a_majority_of_the_other_replicas_makes_a_member_rejoin():
+    serving = create_report("abcde", "abcde", is_serving=True)
+    reports = {"a": create_report("abcde", "abcde"), "b": serving, "c": serving, "d": serving}
+    assert decide(dict.fromkeys("bcd", "bcde"), **reports) == Rejoin()
+    assert decide(dict.fromkeys("bc", "bcde"), **reports) == Wait(frozenset("bcde"))
+    reports = {"a": create_report(), "b": create_report(is_serving=True), "c": create_report()}
+    assert decide({"b": "bc"}, **reports) == Wait(frozenset("b"))
+
+
+def test_outdated_members_wait_for_two_voters_of_five_that_have_removed_them():
+    reports = dict.fromkeys("abc", create_report("abcde", "abcde"))
+    reports |= dict.fromkeys("de", create_report("de", "abcde", is_serving=True))
+    assert decide(dict.fromkeys("de", "de"), **reports) == Wait(frozenset("de"))
+
+
+def test_one_barrier_of_five_replicas_does_not_admit_a_member():
+    serving = create_report("abcde", "abcde", is_serving=True)
+    reports = {"a": create_report("abcde", "abcde"), "b": serving, "c": serving}
+    assert decide({"b": "abcde"}, **reports) == Wait(frozenset("cde"))
+    assert decide({"b": "abcde", "c": "abcde"}, **reports) == Admit()
+
+
+def test_replica_that_cannot_read_its_log_has_not_answered():
+    for state in DirectoryState:
+        unreadable = replace(create_report(None, position=(0, 0)), directory_state=state, has_io_error=True)
+        assert decide(a=create_report(), b=create_report(), c=unreadable) == Wait(frozenset("c"))
+
+
+def test_lost_voter_resumes_its_id_only_if_a_minority_is_lost_and_the_rest_have_no_quorum():
+    empty = replace(create_report(None, position=(0, 0)), directory_state=DirectoryState.EMPTY)
+    holder, outdated = create_report("ab", position=(1, 9), is_running=True), create_report(is_running=True)
+    assert select_resumed_members("a", {"a": empty, "b": holder, "c": outdated}) == list_members("ab")
+    assert select_resumed_members("a", {"a": empty, "b": holder, "c": empty}) is None
+    assert select_resumed_members("a", {"a": empty, "b": holder}) is None
+    assert select_resumed_members("a", {"a": empty, "b": outdated, "c": outdated}) is None
+    assert select_resumed_members("c", {"a": holder, "b": holder, "c": empty}) is None
 
 
 def test_silent_voter_stays_while_the_others_have_no_quorum_without_it():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.gate_model import GateModel, LostEntryError
+from tests.support.gate_model import Disk, GateModel, LostEntryError
 from volary.store.supervisor import gate
 
 pytestmark = pytest.mark.simulation
@@ -11,9 +11,9 @@ SEED_COUNT, STEP_COUNT = 1200, 120
 decide_gate = gate.decide_gate
 
 
-def run_schedules(replica_count, faulty_count):
+def run_schedules(replica_count, faulty_count, is_extended=False):
     for seed in range(SEED_COUNT):
-        model = GateModel(replica_count, faulty_count, seed)
+        model = GateModel(replica_count, faulty_count, seed, is_extended)
         model.run_steps(STEP_COUNT)
         yield model
 
@@ -26,11 +26,33 @@ def test_no_committed_entry_is_lost_when_a_minority_is_reverted(replica_count):
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
+def test_no_committed_entry_is_lost_with_partial_barriers_and_resumed_ids(replica_count):
+    models = run_schedules(replica_count, replica_count // 2, is_extended=True)
+    assert sum(model.resumption_count for model in models) > 0
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
 def test_store_recovers_from_any_schedule_without_disk_faults_once_all_replicas_answer(replica_count):
     for model in run_schedules(replica_count, faulty_count=0):
         for node in model.nodes:
             node.fence()
         assert model.recover_store(), model.trace[-6:]
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_store_recovers_from_any_schedule_that_ends_with_the_loss_of_a_minority_of_the_disks(replica_count):
+    resumption_count = 0
+    for model in run_schedules(replica_count, faulty_count=0):
+        for node in model.nodes:
+            if node.disk.log_length:  # A running member saves each list within `poll_seconds`.
+                node.write_disk(members=model.history[node.disk.log_length - 1])
+            node.fence()
+        for node in model.nodes[: replica_count // 2]:
+            node.disk = Disk()
+        assert model.recover_store(), model.trace[-1:]
+        model.check_invariant()
+        resumption_count += model.resumption_count
+    assert resumption_count > 50
 
 
 def admit_after_a_timeout(*arguments):

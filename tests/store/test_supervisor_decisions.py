@@ -65,8 +65,9 @@ def test_replica_outside_its_own_roster_never_creates_a_cluster():
 
 def test_repeated_failures_discard_a_directory_only_with_a_quorum():
     own = create_trusted()
-    assert decide([own, SERVING, None], failure_count=MAX_FAILURE_COUNT - 1) is Action.START
-    assert decide([own, SERVING, None], failure_count=MAX_FAILURE_COUNT) is Action.REJOIN
+    assert decide([own, SERVING, SERVING], failure_count=MAX_FAILURE_COUNT - 1) is Action.START
+    assert decide([own, SERVING, SERVING], failure_count=MAX_FAILURE_COUNT) is Action.REJOIN
+    assert decide([own, SERVING, None], failure_count=MAX_FAILURE_COUNT) is Action.START
     assert decide([own, own, own], failure_count=MAX_FAILURE_COUNT) is Action.START
     assert count_failures(2, classify_log_line("write wal/0.tmp: no space left on device")) == 0
     assert count_failures(0, classify_log_line("tocommit(61) is out of range [lastIndex(0)]")) == MAX_FAILURE_COUNT

@@ -160,9 +160,11 @@ class SupervisedReplica:
     async def _call_peer(self, member_id, body):
         peer = self._cluster.replicas[member_id]
         is_dropped = isinstance(decode_object(body, Request).operation, self.dropped_operations)
-        if is_dropped or member_id in self.unreachable_ids or peer.is_silent or not peer.is_up:
-            raise UnavailableError(f"{member_id} is down")
-        reply = await peer.supervisor.handle_peer_request(body)
+        if is_dropped or member_id in self.unreachable_ids or peer.is_silent:
+            raise UnavailableError(f"{member_id} is unreachable")
+        if not peer.is_up:
+            raise UnavailableError(f"{member_id} is down") from ConnectionRefusedError()
+        reply = await peer.supervisor.handle_peer_request(self.member_id, body)
         if self.intercept_reply is not None and not decode_object(reply, Reply).error:
             await self.intercept_reply(body)
         return reply

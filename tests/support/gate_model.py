@@ -50,9 +50,12 @@ class Node:
 
 
 class GateModel:
-    """`faulty_count` fixed replicas can be reverted or wiped any number of times."""
+    """`faulty_count` fixed replicas can be reverted or wiped any number of times.
 
-    def __init__(self, replica_count, faulty_count, seed):
+    With `is_extended`, a gate may get only some of a quorum's barriers, and wiped voters may resume their IDs.
+    """
+
+    def __init__(self, replica_count, faulty_count, seed, is_extended=False):
         self.rng = random.Random(seed)
         members = tuple(EtcdMember(index + 1, f"replica{index}") for index in range(replica_count))
         self.history = [members]
@@ -60,11 +63,14 @@ class GateModel:
         self.nodes = [Node(member.peer_url, Disk(member.etcd_id, 1)) for member in members]
         self.faulty_nodes = self.nodes[:faulty_count]
         self.trace = []
+        self.is_extended = is_extended
+        self.resumption_count = 0
         self._etcd_ids = itertools.count(replica_count + 1)
 
     def run_steps(self, step_count):
         steps = {self.write_entry: 4, self.pass_gates: 4, self.save_members: 2, self.remove_silent_member: 1}
         steps |= {self.advance_rejoin: 5, self.restart_nodes: 1, self.revert_disks: 1}
+        steps |= {self.resume_ids: 2} if self.is_extended else {}
         for step in self.rng.choices(list(steps), list(steps.values()), k=step_count):
             step(self._draw_reachable_nodes())
             self.trace.append((step.__name__, [(node.disk, node.admitted_urls) for node in self.nodes]))
@@ -77,8 +83,9 @@ class GateModel:
 
     def recover_store(self):
         """Return whether all replicas become voters once every one of them is reachable."""
+        self.is_extended = False
         for _ in range(4 * len(self.nodes)):
-            for step in (self.pass_gates, self.write_entry, self.save_members, self.advance_rejoin):
+            for step in (self.resume_ids, self.pass_gates, self.write_entry, self.save_members, self.advance_rejoin):
                 step(self.nodes)
         return not any(node.is_fenced for node in self.nodes)
 
@@ -90,12 +97,23 @@ class GateModel:
         for node in nodes:
             if node.is_fenced and node.disk.etcd_id:
                 quorum = self._commit_barrier([other for other in nodes if other is not node])
-                barriers = {quorum[0].url: self.history[-1]} if quorum else {}
-                reports = self._create_reports(nodes, quorum[:1])
+                serving = quorum[: self.rng.randint(1, len(self.nodes))] if self.is_extended else quorum
+                barriers = {other.url: self.history[-1] for other in serving}
+                reports = self._create_reports(nodes, serving)
                 decision = gate.decide_gate(node.url, node.disk.etcd_id, reports, barriers)
                 node.must_rejoin = isinstance(decision, gate.Rejoin)
                 if isinstance(decision, gate.Admit):
                     node.admitted_urls = decision.peer_urls
+
+    def resume_ids(self, nodes):
+        for node in [node for node in nodes if not node.disk.etcd_id]:
+            reports = self._create_reports(nodes, self._commit_barrier(nodes))
+            members = gate.select_resumed_members(node.url, reports)
+            if members and isinstance(decision := gate.decide_gate(node.url, 0, reports, {}), gate.Admit):
+                [etcd_id] = (member.etcd_id for member in members if member.peer_url == node.url)
+                node.write_disk(etcd_id=etcd_id)
+                node.admitted_urls = decision.peer_urls
+                self.resumption_count += 1
 
     def save_members(self, nodes):
         for node in nodes:
@@ -169,6 +187,7 @@ class GateModel:
             node.url: Report(
                 directory_state=DirectoryState.TRUSTED if node.disk.etcd_id else DirectoryState.EMPTY,
                 position=LogPosition(1, node.disk.log_length),
+                is_running=bool(node.disk.etcd_id),
                 is_serving=node in serving_nodes,
                 peer_urls=frozenset(other.url for other in self.nodes),
                 members=node.disk.members,

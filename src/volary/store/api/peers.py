@@ -213,4 +213,4 @@ class PeerApi:
     async def _call_supervisor(self, request: web.Request, caller: Identity) -> web.Response:
         if self.supervisor is None:
             raise RefusalError(Reason.NOT_FOUND, "an embedded store has no etcd supervisor")
-        return web.Response(body=await self.supervisor.handle_peer_request(await request.read()))
+        return web.Response(body=await self.supervisor.handle_peer_request(caller.member_id, await request.read()))

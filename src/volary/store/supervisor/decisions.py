@@ -22,7 +22,7 @@ from volary.store.supervisor.messages import (
 from volary.store.supervisor.settings import SupervisorSettings
 
 MAX_FAILURE_COUNT = 3
-"""After this many consecutive failures with no external cause, the directory is replaced if a quorum exists."""
+"""After this many consecutive failures with no external cause, the directory is replaced if a majority serves."""
 
 
 class Action(StrEnum):
@@ -45,18 +45,28 @@ class ExitCause(StrEnum):
     """The member's keys differ from their recorded hash, or from those of a majority."""
     REPLACE = "replace"
     """The member was removed from the cluster, or is a learner that does not catch up."""
+    DAMAGED = "damaged"
+    """etcd found damage in its files."""
+    UNREADABLE = "unreadable"
+    """Reads of the directory keep failing, while a majority serves. It may be intact."""
     UNKNOWN = "unknown"
+    """The directory may be intact."""
 
 
 def count_failures(failure_count: int, cause: ExitCause) -> int:
     """Return the number of consecutive failures after an exit with `cause`."""
     if cause in (ExitCause.EXTERNAL, ExitCause.STALLED, ExitCause.CLONED):
         return 0
-    return failure_count + 1 if cause is ExitCause.UNKNOWN else MAX_FAILURE_COUNT
+    return failure_count + 1 if cause in (ExitCause.UNKNOWN, ExitCause.DAMAGED) else MAX_FAILURE_COUNT
 
 
 def get_majority(member_count: int) -> int:
     return member_count // 2 + 1
+
+
+def count_required_peers(replica_count: int) -> int:
+    """Return the number of other replicas on whose evidence a replica gives up a log that may be intact."""
+    return get_majority(max(0, replica_count - 1))
 
 
 def decide_start(
@@ -72,15 +82,15 @@ def decide_start(
     START and BOOTSTRAP are subject to `gate.decide_gate`.
     """
     own_report = reports[member_id]
-    has_quorum = any(report.is_serving for report in reports.values())
-    if has_quorum and failure_count >= MAX_FAILURE_COUNT:
+    serving_count = sum(report.is_serving for report in reports.values())
+    if serving_count >= count_required_peers(len(replica_ids)) and failure_count >= MAX_FAILURE_COUNT:
         return Action.REJOIN
     if own_report.directory_state is DirectoryState.TRUSTED:
         return Action.START
     if own_report.directory_state is DirectoryState.INITIALIZED and _may_bootstrap(member_id, replica_ids, reports):
         is_early = is_first_start(reports) and waited_seconds < settings.first_start_seconds
         return Action.WAIT if is_early else Action.BOOTSTRAP
-    return Action.REJOIN if has_quorum else Action.WAIT
+    return Action.REJOIN if serving_count else Action.WAIT
 
 
 def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:
@@ -91,7 +101,8 @@ def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:
 
 def is_first_start(reports: Mapping[str, Report]) -> bool:
     """Return whether no replica that answered has a log."""
-    return {report.directory_state for report in reports.values()} <= {DirectoryState.INITIALIZED, DirectoryState.EMPTY}
+    states = (DirectoryState.INITIALIZED, DirectoryState.EMPTY)
+    return all(report.directory_state in states and not report.has_io_error for report in reports.values())
 
 
 def _may_bootstrap(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:

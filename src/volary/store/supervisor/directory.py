@@ -10,10 +10,10 @@ next replacement.
 """
 
 import contextlib
-import errno
 import os
 import secrets
 import shutil
+import tempfile
 import threading
 from pathlib import Path
 
@@ -74,7 +74,7 @@ class MemberDirectory:
         self.suspicion = ""
         """Why the state is SUSPECT."""
         self.has_io_error = False
-        """The state results from an I/O error, so another inspection may give another."""
+        """The last read failed, so the attributes may be wrong, and another read may give others."""
         self.marker = Marker()
         self.summary = _NO_LOG
         self._member_path = path / "member"
@@ -85,6 +85,7 @@ class MemberDirectory:
         self._log = WriteAheadLog(self.wal_path)
         self._earlier_checksums: dict[Path, SegmentChecksum] = {}
         """Of the segments before those that `_log` has read."""
+        self._attempted_marker: Marker | None = None
         self._lock = threading.RLock()
 
     def inspect(self) -> DirectoryState:
@@ -109,7 +110,7 @@ class MemberDirectory:
                 if isinstance(error, OSError) and not is_data_lost(error):
                     raise
                 self.marker, self.summary, self.suspicion = Marker(), _NO_LOG, str(error)
-                self.has_io_error = errno.EIO in (getattr(item, "errno", None) for item in (error, error.__cause__))
+                self.has_io_error = isinstance(error, OSError) and not isinstance(error, FileNotFoundError)
                 self.state = DirectoryState.SUSPECT if has_log else DirectoryState.EMPTY
                 return self.state
             self.marker, self.summary, self.suspicion, self.has_io_error = marker, summary, "", False
@@ -119,9 +120,13 @@ class MemberDirectory:
 
     def refresh_summary(self) -> None:
         """Follow the WAL of a running member."""
-        # A record that is being written, a segment that is being purged, or no log yet.
-        with contextlib.suppress(IntegrityError, OSError), self._lock:
-            self.summary = self._log.read_summary()
+        with self._lock:
+            try:
+                # A record that is being written, a segment that is being purged, or no log yet.
+                with contextlib.suppress(IntegrityError, FileNotFoundError):
+                    self.summary, self.has_io_error = self._log.read_summary(), False
+            except OSError:
+                self.has_io_error = True
 
     def check_running_log(self, min_index: int) -> None:
         """Distrust the directory and raise IntegrityError if the WAL lacks `min_index`, which etcd has written.
@@ -154,6 +159,7 @@ class MemberDirectory:
         Raise IntegrityError if the directory was replaced or deleted since the last checkpoint or inspection.
         """
         with self._lock:
+            self._settle_attempted_marker()
             if self.read_marker() != self.marker:
                 raise IntegrityError(f"{self._marker_path} was replaced")
             self.refresh_summary()
@@ -178,13 +184,28 @@ class MemberDirectory:
             try:
                 write_file_atomically(self._marker_path, encode_object(marker))
             except OSError:
-                if self._marker_path.exists() and self.read_marker() == marker:
-                    self.marker = marker
-                else:
-                    token_path.unlink()
+                self._attempted_marker = marker
+                self._settle_attempted_marker()
                 raise
             self.marker = marker
             self._delete_unused_files()
+
+    def _settle_attempted_marker(self) -> None:
+        """A failed write may have replaced the marker. Raise OSError while a read error leaves that unknown."""
+        if (marker := self._attempted_marker) is None:
+            return
+        if self._marker_path.exists() and self.read_marker() == marker:
+            self.marker = marker
+        else:
+            (self._member_path / marker.token_name).unlink(missing_ok=True)
+        self._attempted_marker = None
+
+    def check_writable(self) -> None:
+        """Raise OSError if `reset` would fail for lack of a working volume."""
+        with tempfile.TemporaryFile(dir=self.path) as file:
+            file.write(b"\0")
+            file.flush()
+            os.fsync(file.fileno())
 
     def distrust(self) -> None:
         """Make the directory suspect, durably. This needs no free space."""
@@ -228,9 +249,7 @@ class MemberDirectory:
     def read_marker(self) -> Marker:
         try:
             return decode_object(self._marker_path.read_bytes(), Marker)
-        except OSError as error:
-            if not is_data_lost(error):
-                raise
+        except FileNotFoundError as error:
             raise IntegrityError(f"{self._marker_path}: {error.strerror}") from error
 
     def _check_token(self, marker: Marker) -> None:

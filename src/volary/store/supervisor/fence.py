@@ -1,14 +1,11 @@
 """Asks the peers for the inputs of the start gate, and turns its decisions into the peer proxy's permit."""
 
-import asyncio
-import contextlib
 from collections.abc import Callable, Mapping
 
-from volary.protocol.errors import UnavailableError
 from volary.store.etcd_proxy.permit import Permit, read_clock
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.gate import Admit, GateDecision, Wait, decide_gate, select_known_urls
-from volary.store.supervisor.messages import EtcdMember, ListMembers, Report
+from volary.store.supervisor.messages import Report
 from volary.store.supervisor.peers import SupervisorPeers
 
 RESTORE_ADVICE = 'if too few of the voters have kept their disks, see "Restore" in the manual'
@@ -72,15 +69,7 @@ class Fence:
 
     async def evaluate_gate(self, reports: Mapping[str, Report]) -> GateDecision:
         """An admission lasts from the time at which `collect_reports` requested `reports`."""
-        serving = {key: report for key, report in reports.items() if report.is_serving and key != self._peers.member_id}
-        barriers: dict[str, tuple[EtcdMember, ...]] = {}
-
-        async def request_barrier(peer_id: str) -> None:
-            with contextlib.suppress(UnavailableError):
-                membership = await self._peers.request_operation({peer_id: serving[peer_id]}, ListMembers())
-                barriers[peer_id] = membership.members
-
-        await asyncio.gather(*map(request_barrier, serving))
+        barriers = await self._peers.collect_barriers(reports)
         # A replica that its own roster does not list is named by its member ID.
         urls = {key: key for key in reports} | self._peers.get_peer_urls()
         decision = decide_gate(
@@ -91,8 +80,10 @@ class Fence:
         )
         if self.is_fenced:
             self.wait_reason = self._describe_wait(decision, reports, urls)
-            if isinstance(decision, Admit):
-                self._admitted_urls, self._deadline = decision.peer_urls, self._request_time + self._timeout
+        # A member that reaches a quorum's follower, but not its leader, must stay admitted without a gap.
+        if isinstance(decision, Admit) and (self.is_fenced or decision.peer_urls is None):
+            self._admitted_urls = decision.peer_urls
+            self._deadline = max(self._barrier_deadline, self._request_time + self._timeout)
         return decision
 
     def _describe_wait(self, decision: GateDecision, reports: Mapping[str, Report], urls: Mapping[str, str]) -> str:
@@ -100,7 +91,14 @@ class Fence:
         if isinstance(decision, Wait):
             names = sorted(member_ids.get(url, url) for url in decision.peer_urls)
             refusals = [f"{key} refuses: {text}" for key, text in self._peers.refusals.items() if key in names]
-            if not (silent_names := ", ".join(name for name in names if name not in self._peers.refusals)):
+            unreadable_names = [name for name in names if name in reports and reports[name].has_io_error]
+            refusals += [
+                f"{name} cannot read its log, which may be the newest: repair its volume, or start it with an empty "
+                "data_directory if the volume is lost"
+                for name in unreadable_names
+            ]
+            explained_names = {*self._peers.refusals, *unreadable_names}
+            if not (silent_names := ", ".join(name for name in names if name not in explained_names)):
                 return "; ".join(refusals)
             reason = (
                 f"waiting for {silent_names}, which may hold the newest log: start or reconnect it. If its disk "

@@ -6,13 +6,14 @@ member is *fenced* at each start and after `fence_timeout` without a quorum. It 
 - the others have committed a barrier without it, so that a quorum holds every committed entry; or
 - every replica that may hold a committed entry has answered. It then reaches only the newest logs.
 
-No timeout overrides this. To keep a long-absent replica from blocking the second case, it is removed from etcd.
+No timeout overrides this, and a replica that cannot read its log has not answered. To keep a long-absent replica from
+blocking the second case, it is removed from etcd. A member leaves etcd only on the evidence of a majority.
 """
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from volary.store.supervisor.decisions import get_majority, keeps_quorum
+from volary.store.supervisor.decisions import count_required_peers, get_majority, keeps_quorum
 from volary.store.supervisor.messages import DirectoryState, EtcdMember, Report
 from volary.store.supervisor.wal import LogPosition
 
@@ -45,21 +46,48 @@ def decide_gate(
     `reports` includes its own. `barriers` has the members that each serving peer read after a barrier. Both are by
     peer URL, and were requested after the member was fenced.
     """
-    member_ids = {member.etcd_id for members in barriers.values() for member in members}
-    if barriers and (not etcd_id or etcd_id in member_ids):
+    roster_urls = reports[own_url].peer_urls
+    majority = get_majority(len(roster_urls))
+    listing_urls = {
+        url for url, members in barriers.items() if not etcd_id or any(item.etcd_id == etcd_id for item in members)
+    }
+    # If this member's disk is one of the faulty minority, then one of these barriers is true.
+    if len(listing_urls) >= max(1, len(roster_urls) - majority):
         return Admit()
-    majority = get_majority(len(reports[own_url].peer_urls))
-    if any(sum(not member.is_learner for member in members) >= majority for members in barriers.values()):
+    voter_counts = {url: sum(not item.is_learner for item in barriers[url]) for url in barriers.keys() - listing_urls}
+    if sum(count >= majority for count in voter_counts.values()) >= count_required_peers(len(roster_urls)):
         return Rejoin()
+    # No removal leaves one voter, so that is another cluster: a founder's disk was reverted to before the store grew.
+    removing_urls = {url for url, count in voter_counts.items() if count > 1}
     required_urls = collect_required_urls(own_url, reports)
     # The position in a serving replica's report is not current, so only its barrier counts as an answer.
-    answers = {url for url, report in reports.items() if url == own_url or url in barriers or not report.is_serving}
-    if silent_urls := required_urls - answers:
+    # An unconfirmed removal is none: if it is true, that replica has entries that this member must not outvote.
+    answers = {url for url, report in reports.items() if url == own_url or not report.is_serving}
+    answers -= {url for url, report in reports.items() if report.has_io_error}
+    if silent_urls := required_urls - answers - (barriers.keys() - removing_urls):
         return Wait(silent_urls)
-    # The remaining barriers are of another, smaller cluster, such as that of a founder whose disk was reverted.
     positions = {url: _get_voter_position(reports[url]) for url in required_urls - barriers.keys()}
     newest_urls = frozenset(url for url, position in positions.items() if position == max(positions.values()))
-    return Admit() if own_url in newest_urls else Admit(newest_urls)
+    return Admit() if own_url in newest_urls else Admit(newest_urls | listing_urls)
+
+
+def select_resumed_members(own_url: str, reports: Mapping[str, Report]) -> tuple[EtcdMember, ...] | None:
+    """Return etcd's members if this voter has lost its log and must return under its old ID, or else None.
+
+    After a removal, the other voters can be too few to replace that ID. Every quorum then includes one of them, so an
+    empty log is as safe as a reverted one: `decide_gate` must admit it, and it reaches only the newest logs.
+    """
+    roster_urls = reports[own_url].peer_urls
+    intact = {url: report for url, report in reports.items() if _has_intact_log(report)}
+    lost_count = len(roster_urls - intact.keys())
+    if own_url in intact or 2 * lost_count >= len(roster_urls) or any(item.is_serving for item in reports.values()):
+        return None
+    newest = max(intact.values(), key=_get_voter_position)
+    members = newest.members or ()
+    voter_urls = {member.peer_url for member in members if not member.is_learner}
+    quorum = get_majority(len(voter_urls))
+    is_needed = own_url in voter_urls and len(voter_urls & intact.keys()) < quorum
+    return members if is_needed and lost_count < quorum and newest.is_running else None
 
 
 def collect_required_urls(own_url: str, reports: Mapping[str, Report]) -> frozenset[str]:
@@ -85,8 +113,11 @@ def _list_saved_urls(report: Report) -> frozenset[str]:
 
 def _get_voter_position(report: Report) -> LogPosition:
     """A damaged log is one of the faulty minority, and a learner's is part of no quorum. Neither could be elected."""
-    is_voter = report.directory_state is DirectoryState.TRUSTED and not (report.is_learner or report.is_failing)
-    return report.position if is_voter else LogPosition()
+    return report.position if _has_intact_log(report) and not report.is_learner else LogPosition()
+
+
+def _has_intact_log(report: Report) -> bool:
+    return report.directory_state is DirectoryState.TRUSTED and not report.is_failing
 
 
 def select_known_urls(etcd_id: int, members: Sequence[EtcdMember]) -> frozenset[str] | None:

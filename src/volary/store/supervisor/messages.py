@@ -51,9 +51,20 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     is_learner: bool = False
     """The member has never requested its promotion."""
     is_failing: bool = False
-    """etcd keeps exiting with no external cause, so the directory counts as damaged."""
+    """etcd keeps exiting, and names damage in its files as the cause."""
+    has_io_error: bool = False
+    """The last read of the directory failed, so `directory_state`, `position` and `members` say nothing about it."""
     has_damaged_log: bool = False
     """It runs, but could not restart, and rejoins once the quorum does not need it."""
+
+
+class Absence(StrEnum):
+    """Why a start gate would wait for a replica."""
+
+    STOPPED = "stopped"
+    """Its port is closed, or it runs no etcd and cannot read its directory. It is fenced when it returns."""
+    UNREACHABLE = "unreachable"
+    """It may be paused or cut off, and then votes at once if it returns within `fence_timeout`."""
 
 
 class LedgerState(msgspec.Struct, frozen=True):
@@ -82,6 +93,12 @@ class GetReport(msgspec.Struct, frozen=True, tag=True):
 
     checks_requester: bool = False
     """Refuse a requester that is not the process at its replica's `url`."""
+
+
+class ProbeReplica(msgspec.Struct, frozen=True, tag=True):
+    """Answered with the Absence of the replica `member_id`, or with an error if it is present."""
+
+    member_id: str
 
 
 class GetLedgerState(msgspec.Struct, frozen=True, tag=True):
@@ -115,7 +132,7 @@ class PromoteLearner(msgspec.Struct, frozen=True, tag=True):
 MembershipOperation = ListMembers | AddLearner | RemoveMember | PromoteLearner
 """Answered with the Membership after the operation."""
 
-Operation = GetReport | GetLedgerState | CompareLog | MembershipOperation
+Operation = GetReport | ProbeReplica | GetLedgerState | CompareLog | MembershipOperation
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -130,5 +147,6 @@ class Reply(msgspec.Struct, frozen=True):
     report: Report | None = None
     membership: Membership | None = None
     ledger_state: LedgerState | None = None
+    absence: Absence | None = None
     is_log_lost: bool | None = None
     error: str | None = None

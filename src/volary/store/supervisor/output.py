@@ -25,6 +25,20 @@ _EXTERNAL_ERRORS = (
     "flag provided but not defined",
     _FLAG_ERROR,
 )
+_DAMAGE_ERRORS = (
+    "crc mismatch",
+    "wal: file not found",
+    "wal: snapshot not found",
+    "wal: snapshot mismatch",
+    "wal: slice bounds out of range",
+    "wal: conflicting metadata found",
+    "snapshot file doesn't exist",
+    "invalid database",
+    "checksum error",
+    "invalid freelist page",
+    "freepages: failed to get all reachable pages",
+)
+"""Only these make a log count as lost at the other members' gates."""
 
 
 def classify_log_line(line: str) -> ExitCause | None:
@@ -35,6 +49,8 @@ def classify_log_line(line: str) -> ExitCause | None:
         return ExitCause.REPLACE
     if any(text in line for text in _EXTERNAL_ERRORS):
         return ExitCause.EXTERNAL
+    if any(text in line for text in _DAMAGE_ERRORS):
+        return ExitCause.DAMAGED
     return None
 
 

@@ -4,18 +4,22 @@ import asyncio
 import contextlib
 import random
 import secrets
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import RefusalError, UnavailableError, VolaryError
 from volary.protocol.roster import Member
 from volary.store.supervisor.messages import (
+    Absence,
+    EtcdMember,
     GetLedgerState,
     GetReport,
     LedgerState,
+    ListMembers,
     Membership,
     MembershipOperation,
     Operation,
+    ProbeReplica,
     Reply,
     Report,
     Request,
@@ -29,6 +33,10 @@ _OPERATION_TIMEOUT = 10.0
 
 def _describe_clone(member_id: str) -> str:
     return f"another process answers at the url of {member_id}; stop the copy or the old one"
+
+
+def _is_connection_refused(error: BaseException | None) -> bool:
+    return error is not None and (isinstance(error, ConnectionRefusedError) or _is_connection_refused(error.__cause__))
 
 
 class SupervisorPeers:
@@ -67,6 +75,37 @@ class SupervisorPeers:
         if reply.membership is None:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.membership
+
+    async def collect_barriers(self, reports: Mapping[str, Report]) -> dict[str, tuple[EtcdMember, ...]]:
+        """Return the members that each other serving replica in `reports` reads after a barrier, by member ID."""
+        barriers: dict[str, tuple[EtcdMember, ...]] = {}
+
+        async def request_barrier(peer_id: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                barriers[peer_id] = (await self.request_operation({peer_id: reports[peer_id]}, ListMembers())).members
+
+        await asyncio.gather(*map(request_barrier, reports))
+        return barriers
+
+    async def probe_replica(self, peer_id: str) -> Report | Absence:
+        try:
+            report = (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
+        except UnavailableError as error:
+            return Absence.STOPPED if _is_connection_refused(error) else Absence.UNREACHABLE
+        if report is None:
+            return Absence.UNREACHABLE
+        return Absence.STOPPED if report.has_io_error and not report.is_running else report
+
+    async def collect_absences(self, absent_id: str, peer_ids: Iterable[str]) -> list[Absence]:
+        """Return the findings of those of `peer_ids` for which the replica `absent_id` is absent too."""
+
+        async def fetch_absence(peer_id: str) -> Absence | None:
+            with contextlib.suppress(UnavailableError):
+                timeout = 2 * self._settings.report_timeout
+                return (await self._send_request(peer_id, ProbeReplica(absent_id), timeout)).absence
+            return None
+
+        return list(filter(None, await asyncio.gather(*map(fetch_absence, peer_ids))))
 
     async def fetch_ledger_state(self, peer_id: str, revision: int) -> LedgerState:
         reply = await self._send_request(peer_id, GetLedgerState(revision), _OPERATION_TIMEOUT)
@@ -115,6 +154,8 @@ class SupervisorPeers:
         def describe_peer(peer_id: str) -> str:
             if (report := reports.get(peer_id)) is None:
                 return "no answer"
+            if report.has_io_error:
+                return "read error"
             return "running" if report.is_running else report.directory_state
 
         states = ", ".join(f"{key}: {describe_peer(key)}" for key in self.get_peer_urls() if key != self.member_id)

@@ -158,12 +158,12 @@ class ChildProcess:
             is_warning = message is None and line.startswith(_WARNING_PREFIXES)
             logger.log(logging.DEBUG if is_warning else logging.WARNING, "etcd output", extra={"line": line})
             cause = classify_log_line(line)
-            if cause is not ExitCause.EXTERNAL or not is_warning:
+            if cause in (ExitCause.LOG_LOST, ExitCause.REPLACE) or not is_warning:
                 causes.add(cause)
         if (status := await self._process.wait()) < 0:
             causes.add(ExitCause.EXTERNAL)
         self.error_message = fatal_message or f"exit status {status}"
-        by_priority = (ExitCause.LOG_LOST, ExitCause.REPLACE, ExitCause.EXTERNAL)
+        by_priority = (ExitCause.LOG_LOST, ExitCause.REPLACE, ExitCause.EXTERNAL, ExitCause.DAMAGED)
         return next((cause for cause in by_priority if cause in causes), ExitCause.UNKNOWN)
 
 

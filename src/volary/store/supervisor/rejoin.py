@@ -5,7 +5,7 @@ import time
 from collections.abc import Mapping
 
 from volary.protocol.errors import UnavailableError
-from volary.store.supervisor.decisions import decide_join_step, should_evict_learner
+from volary.store.supervisor.decisions import count_required_peers, decide_join_step, should_evict_learner
 from volary.store.supervisor.messages import AddLearner, EtcdMember, ListMembers, Membership, RemoveMember, Report
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.settings import SupervisorSettings
@@ -35,6 +35,15 @@ class LearnerRegistration:
             logger.info("changed the etcd membership", extra={"operation": repr(operation)})
             if isinstance(operation, AddLearner):
                 return Membership(membership.members, peer_url)
+
+    async def confirm_learner(self, membership: Membership, reports: Mapping[str, Report]) -> None:
+        """Raise UnavailableError unless a majority of the other replicas has the learner that one of them reported."""
+        own_url = membership.requester_url
+        learners = {member for member in membership.members if member.is_learner and member.peer_url == own_url}
+        barriers = await self._peers.collect_barriers(reports)
+        count = sum(not learners.isdisjoint(members) for members in barriers.values())
+        if count < (required_count := count_required_peers(len(self._peers.get_peer_urls()))):
+            raise UnavailableError(f"it keeps its log: {count} replicas confirm its removal, and {required_count} must")
 
     def _evict_learner(self, learner: EtcdMember, reports: Mapping[str, Report]) -> RemoveMember:
         """Return the removal of `learner`, or raise UnavailableError while it may still be promoted."""

@@ -158,7 +158,8 @@ class RunningMember:
         return ExitCause.CLONED if self.has_voted and await self._peers.is_clone() else None
 
     async def _remove_silent_member(self) -> None:
-        await self.voters.remove_silent_member(self.is_leader, self._settings.silent_member_timeout)
+        timeout = self._settings.silent_member_timeout
+        await self.voters.remove_silent_member(self.is_leader, timeout, max(timeout, self._settings.fence_timeout))
 
     async def _migrate_loopback_urls(self) -> None:
         if self.is_leader:
@@ -258,6 +259,7 @@ class RunningMember:
         `log_damage` is reported before the others are counted, so members that find damage together all stay.
         """
         try:
+            await asyncio.to_thread(self._directory.read_marker)
             segment = await asyncio.to_thread(self._directory.find_damaged_segment)
         except OSError as error:
             if not is_data_lost(error):
@@ -275,7 +277,9 @@ class RunningMember:
         logger.error(message, extra={"error": self.log_damage})
         reports = (await self._peers.collect_reports()).values()
         intact_count = sum(report.is_serving and not report.has_damaged_log for report in reports)
-        return ExitCause.LOG_LOST if intact_count >= get_majority(len(self._peers.get_peer_urls())) else None
+        if intact_count < get_majority(len(self._peers.get_peer_urls())):
+            return None
+        return ExitCause.UNREADABLE if self._read_error_count else ExitCause.LOG_LOST
 
     async def _remove_unlisted_members(self) -> None:
         """The leader removes the members that the roster does not list. An unlisted leader is removed by the others."""
@@ -315,7 +319,7 @@ async def _repeat_duty(duty: Duty, interval_seconds: float) -> ExitCause:
         except RefusalError as error:
             logger.error("etcd refused a request of the supervisor", extra={"error": str(error)})
         except OSError as error:
-            logger.warning("cannot write to the etcd directory", extra={"error": str(error)})
+            logger.warning("cannot access the etcd directory", extra={"error": str(error)})
         except IntegrityError as error:
             logger.error("the etcd directory changed while etcd was running", extra={"error": str(error)})
             return ExitCause.LOG_LOST

@@ -14,7 +14,7 @@ class SupervisorSettings:
     fence_timeout: float = 30.0
     """A member that commits no barrier for this long is cut off from its peers, and passes the start gate again."""
     silent_member_timeout: float = 10.0
-    """The leader removes a member whose supervisor has not answered for this long."""
+    """The leader removes a member that has been stopped for this long, or unreachable for `fence_timeout`."""
     first_start_seconds: float = 2.5
     """Before a cluster is created, the replicas of an existing one get this long to send a heartbeat."""
     sole_start_seconds: float = 4.0

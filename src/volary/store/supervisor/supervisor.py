@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 from volary.identity.certificates import compute_fingerprint
 from volary.identity.genesis import read_initial_roster
@@ -37,15 +37,18 @@ from volary.store.supervisor.decisions import (
 )
 from volary.store.supervisor.directory import Marker, MemberDirectory, get_directory_path
 from volary.store.supervisor.fence import RESTORE_ADVICE, Fence
-from volary.store.supervisor.gate import Rejoin, Wait
+from volary.store.supervisor.gate import Admit, Rejoin, Wait, select_resumed_members
 from volary.store.supervisor.messages import (
+    Absence,
     AddLearner,
     CompareLog,
     DirectoryState,
+    EtcdMember,
     GetLedgerState,
     GetReport,
     ListMembers,
     Membership,
+    ProbeReplica,
     Reply,
     Report,
     Request,
@@ -75,6 +78,7 @@ _STOP_REASONS = {
     ExitCause.CLONED: "it is a clone of the process at this replica's url",
     ExitCause.LOG_LOST: "its directory changed while it ran",
     ExitCause.LEDGER_DIFFERS: "its ledger differed from its recorded hash, or from that of a majority",
+    ExitCause.UNREADABLE: "its directory stayed unreadable",
     ExitCause.REPLACE: "it was removed from the cluster, or did not catch up as a learner",
 }
 """For a process that the supervisor stopped."""
@@ -112,6 +116,7 @@ class EtcdSupervisor:
         self._member: RunningMember | None = None
         self._is_inspected = False
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
+        self._is_damage_reported = False
         self._removal_time = -math.inf
         self._fence = self._create_fence()
         self._sole_writer_count = 0
@@ -204,10 +209,12 @@ class EtcdSupervisor:
             raise UnavailableError("etcd is not a running voting member")
         return self._member
 
-    async def handle_peer_request(self, body: bytes) -> bytes:
-        """Answer another replica's supervisor. The caller has checked that the peer has the role replica."""
+    async def handle_peer_request(self, caller_id: str, body: bytes) -> bytes:
+        """Answer the supervisor of `caller_id`, whose certificate has the role replica."""
         try:
-            return encode_object(await self._create_reply(decode_object(body, Request)))
+            if (request := decode_object(body, Request)).member_id != caller_id:
+                raise UnavailableError(f"the request names {request.member_id}, and its certificate {caller_id}")
+            return encode_object(await self._create_reply(request))
         except (UnavailableError, RefusalError, IntegrityError) as error:
             return encode_object(Reply(error=str(error)))
 
@@ -220,6 +227,9 @@ class EtcdSupervisor:
             if self._member is not None and not self._member.is_serving:
                 await asyncio.to_thread(self._directory.refresh_summary)
             return Reply(report=self._create_report() if self._is_inspected else None)
+        if isinstance(request.operation, ProbeReplica):
+            probe = await self._peers.probe_replica(request.operation.member_id)
+            return Reply(absence=probe) if isinstance(probe, Absence) else Reply(error="that replica answers")
         member = self._get_voting_member()
         if isinstance(request.operation, GetLedgerState):
             return Reply(ledger_state=await member.ledger_check.read_state(request.operation.revision))
@@ -233,6 +243,7 @@ class EtcdSupervisor:
 
     def _create_report(self) -> Report:
         is_running = self._member is not None
+        is_damaged = self._is_damage_reported and self._failure_count >= MAX_FAILURE_COUNT
         return Report(
             directory_state=DirectoryState.TRUSTED if is_running else self._directory.state,
             position=self._directory.summary.position,
@@ -246,7 +257,8 @@ class EtcdSupervisor:
             fingerprint=self._fingerprint,
             members=self._directory.marker.members,
             is_learner=self._directory.marker.is_learner,
-            is_failing=self._failure_count >= MAX_FAILURE_COUNT and not (self._member and self._member.has_voted),
+            is_failing=is_damaged and not (self._member and self._member.has_voted),
+            has_io_error=self._directory.has_io_error,
             has_damaged_log=self._member is not None and self._member.log_damage is not None,
         )
 
@@ -277,6 +289,8 @@ class EtcdSupervisor:
             raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self._announced_ids))}")
         if action is Action.START and len(peer_urls) == 1 and waited < self._settings.sole_start_seconds:
             raise UnavailableError("it first listens for replicas that its roster may lack")
+        if members := self._select_resumed_members(reports):
+            return await self._prepare_resumption(members, reports, waited)
         if action in (Action.START, Action.BOOTSTRAP):
             decision = await self._fence.evaluate_gate(reports)
             if isinstance(decision, Wait):
@@ -311,6 +325,25 @@ class EtcdSupervisor:
             options |= build_cluster_options(InitialCluster(url, [url], is_new=False), self._cluster_name)
         return options
 
+    def _select_resumed_members(self, reports: Mapping[str, Report]) -> tuple[EtcdMember, ...] | None:
+        urls = self._peers.get_peer_urls()
+        if self._directory.has_io_error or not reports.keys() <= urls.keys():
+            return None
+        return select_resumed_members(urls[self._peers.member_id], {urls[key]: item for key, item in reports.items()})
+
+    async def _prepare_resumption(
+        self, members: Sequence[EtcdMember], reports: Mapping[str, Report], waited: float
+    ) -> dict[str, object]:
+        """Without a log, etcd takes the ID that the others have for its URL."""
+        self._check_rejoin_delay(waited)
+        if not isinstance(await self._fence.evaluate_gate(reports), Admit):
+            raise UnavailableError(self._fence.wait_reason)
+        return await self._replace_directory(Marker(), members, self._peers.get_peer_urls()[self._peers.member_id])
+
+    def _check_rejoin_delay(self, waited: float) -> None:
+        if waited < compute_rejoin_delay(self._unfinished_rejoin_count):
+            raise UnavailableError(f"{self._unfinished_rejoin_count} consecutive rejoins failed")
+
     async def _prepare_rejoin(
         self, reports: dict[str, Report], waited: float, registration: LearnerRegistration
     ) -> dict[str, object]:
@@ -319,26 +352,35 @@ class EtcdSupervisor:
                 f"{self._binary.path} is etcd {format_version(self._binary.version)}, which cannot join the other "
                 f"replicas' etcd {format_version(required_version)}; upgrade it"
             )
-        if waited < compute_rejoin_delay(self._unfinished_rejoin_count):
-            raise UnavailableError(f"{self._unfinished_rejoin_count} consecutive rejoins failed")
+        self._check_rejoin_delay(waited)
         if (
             time.monotonic() - self._removal_time < self._settings.rejoin_delay
             and self._peers.member_id in self._peers.get_peer_urls()
         ):
             raise UnavailableError("it rejoins shortly, unless it is being revoked")
+        await asyncio.to_thread(self._directory.check_writable)
         membership = await registration.register_learner(reports)
+        is_trusted = self._directory.state is DirectoryState.TRUSTED and not self._directory.marker.is_learner
+        if is_trusted or self._directory.has_io_error:
+            await registration.confirm_learner(membership, reports)
+        marker = Marker(members=membership.members, is_learner=True)
+        options = await self._replace_directory(marker, membership.members, membership.requester_url or "")
+        self._fence.admit_learner()
+        return options
+
+    async def _replace_directory(
+        self, marker: Marker, members: Sequence[EtcdMember], own_url: str
+    ) -> dict[str, object]:
+        """Return the options with which etcd joins `members`."""
+        urls = {item.peer_url: encode_peer_url(item.peer_url) if item.is_aliased else item.peer_url for item in members}
+        if own_url not in urls:
+            raise UnavailableError(f"a peer listed etcd's members without {own_url}")
         logger.warning("replacing the etcd directory", extra={"directory": self._describe_directory()})
         self.rejoin_count += 1
         self._unfinished_rejoin_count += 1
         self._failure_count = 0
-        await asyncio.to_thread(self._directory.reset, Marker(members=membership.members, is_learner=True))
-        self._fence.admit_learner()
-        urls = {
-            member.peer_url: encode_peer_url(member.peer_url) if member.is_aliased else member.peer_url
-            for member in membership.members
-        }
-        cluster = InitialCluster(urls[membership.requester_url or ""], urls.values(), is_new=False)
-        return build_cluster_options(cluster, self._cluster_name)
+        await asyncio.to_thread(self._directory.reset, marker)
+        return build_cluster_options(InitialCluster(urls[own_url], urls.values(), is_new=False), self._cluster_name)
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(
@@ -383,11 +425,12 @@ class EtcdSupervisor:
             self._failure_count = 0
             backoff.reset()
         self._failure_count = count_failures(self._failure_count, cause)
+        self._is_damage_reported = cause is ExitCause.DAMAGED
         if cause in (ExitCause.LOG_LOST, ExitCause.LEDGER_DIFFERS):
             await asyncio.to_thread(self._directory.distrust)
 
     def _describe_directory(self) -> str:
-        is_suspect = self._directory.state is DirectoryState.SUSPECT
+        is_suspect = self._directory.state is DirectoryState.SUSPECT or self._directory.has_io_error
         return f"suspect ({self._directory.suspicion})" if is_suspect else self._directory.state
 
     def _set_wait_reason(self, reason: str) -> None:

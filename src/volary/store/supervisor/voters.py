@@ -4,6 +4,7 @@ Invariant: no change leaves fewer serving voters than a majority, and only the p
 replica's member. etcd's own check is off (see process.py).
 """
 
+import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -15,6 +16,7 @@ from volary.store.etcd_proxy.loopback import encode_peer_url
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.decisions import (
+    count_required_peers,
     get_majority,
     keeps_quorum,
     may_remove_member,
@@ -23,6 +25,7 @@ from volary.store.supervisor.decisions import (
 )
 from volary.store.supervisor.gate import may_promote_learner, select_silent_member
 from volary.store.supervisor.messages import (
+    Absence,
     EtcdMember,
     ListMembers,
     MembershipOperation,
@@ -70,23 +73,36 @@ class Voters:
         if learner is None or not may_promote_learner(learner, members, reports, len(self._peers.get_peer_urls())):
             raise UnavailableError(f"a majority has not yet saved the learner {etcd_id:x}")
 
-    async def remove_silent_member(self, is_leader: bool, timeout: float) -> None:
-        """Call periodically. The leader removes a member whose supervisor has not answered for `timeout` seconds.
+    async def remove_silent_member(self, is_leader: bool, timeout: float, unreachable_timeout: float = 0.0) -> None:
+        """Call periodically. The leader removes a member that is absent for a majority of the roster.
 
-        One that answers delays no cold start, whatever the state of its etcd.
+        That takes `timeout` seconds if it is stopped, and else `unreachable_timeout`. It is fenced by then, so it could
+        not complete a quorum in place of a failed voter. One that answers delays no cold start.
         """
         silent_since, self._silent_since = self._silent_since, {}
         if not is_leader:
             return
-        start_time = time.monotonic()
-        reports = await self._collect_reports_by_url()
-        peer_urls = self._peers.get_peer_urls().values()
+        start_time, peer_urls = time.monotonic(), self._peers.get_peer_urls()
+        peer_ids = {url: key for key, url in peer_urls.items() if key != self._peers.member_id}
+        results = await asyncio.gather(*map(self._peers.probe_replica, peer_ids.values()))
+        probes = dict(zip(peer_ids, results, strict=True))
+        absences = {url: probe for url, probe in probes.items() if isinstance(probe, Absence)}
+        reports = {url: probe for url, probe in probes.items() if isinstance(probe, Report)}
         for member in await cluster_api.list_members(self._gateway):
-            if member.peer_url in peer_urls and member.peer_url not in reports:
+            if member.peer_url in absences:
                 self._silent_since[member] = silent_since.get(member, start_time)
-        now = time.monotonic()
-        if silent_urls := {item.peer_url for item, since in self._silent_since.items() if now - since >= timeout}:
+
+        silent_urls, answering_ids = set(), [peer_ids[url] for url in reports]
+        for member, since in self._silent_since.items():
+            if (seconds := time.monotonic() - since) >= timeout:
+                findings = await self._peers.collect_absences(peer_ids[member.peer_url], answering_ids)
+                findings.append(absences[member.peer_url])
+                count = len(findings) if seconds >= unreachable_timeout else findings.count(Absence.STOPPED)
+                if count >= count_required_peers(len(peer_urls)):
+                    silent_urls.add(member.peer_url)
+        if silent_urls:
             members = await cluster_api.apply_operation(self._gateway, ListMembers())
+            reports[peer_urls.get(self._peers.member_id, "")] = self._create_report()
             silent = select_silent_member(silent_urls, members, reports, len(peer_urls))
             if silent is not None and silent in self._silent_since:
                 logger.warning("removing the etcd member of a silent replica", extra={"url": silent.peer_url})
