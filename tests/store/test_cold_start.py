@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from tests.support.cluster import Cluster, wait_until
+from tests.support.gate_model import GateModel
 
 pytestmark = pytest.mark.integration
 
@@ -46,3 +47,16 @@ async def test_empty_replacement_of_a_destroyed_replica_ends_the_wait(tmp_path):
         shutil.rmtree(cluster.configs[2].data_directory)
         await cluster.start_replicas(2)
         assert (await cluster.commit_versions()).manifest.parent == head.hash
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an intact disk cannot be told from a reverted one")
+def test_majority_with_intact_disks_commits_after_a_power_loss_from_which_one_replica_does_not_return():
+    model = GateModel(replica_count=3, faulty_count=0, seed=0)
+    if not model.recover_store():
+        pytest.fail("the store did not start")
+    for node in model.nodes:
+        node.fence()
+    entry_count = len(model.history)
+    model.pass_gates(model.nodes[:2])
+    model.write_entry(model.nodes[:2])
+    assert len(model.history) > entry_count

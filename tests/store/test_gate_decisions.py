@@ -79,6 +79,12 @@ def test_outdated_members_wait_for_two_voters_of_five_that_have_removed_them():
     assert decide(dict.fromkeys("de", "de"), **reports) == Wait(frozenset("de"))
 
 
+def test_three_voters_of_five_replicas_cannot_vouch_for_their_own_list():
+    assert decide(**dict.fromkeys("abc", create_report("abc", "abcde"))) == Wait(frozenset("de"))
+    assert decide(**dict.fromkeys("abc", create_report("abc", "abcd"))) == Admit()
+    assert decide(**dict.fromkeys("abcd", create_report("abcd", "abcde"))) == Admit()
+
+
 def test_one_barrier_of_five_replicas_does_not_admit_a_member():
     serving = create_report("abcde", "abcde", is_serving=True)
     reports = {"a": create_report("abcde", "abcde"), "b": serving, "c": serving}

@@ -131,3 +131,15 @@ async def test_request_in_another_replicas_name_is_refused(cluster):
     body = encode_object(Request(second.member_id, GetReport()))
     assert decode_object(await first.supervisor.handle_peer_request(second.member_id, body), Reply).report
     assert decode_object(await first.supervisor.handle_peer_request(third.member_id, body), Reply).error
+
+
+@pytest.mark.parametrize("added_count", [1, 2])
+async def test_added_replicas_join_although_a_founder_has_crashed(cluster, added_count):
+    crashed, first, _ = await cluster.start()
+    await first.put("saved")
+    added = [cluster.add_replica() for _ in range(added_count)]
+    await crashed.kill()
+    for replica in added:
+        replica.start()
+    for replica in added:
+        assert await replica.read_keys() == {"saved"}

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import subprocess
+import tempfile
 from unittest.mock import Mock
 
 import google_crc32c
@@ -16,6 +17,7 @@ from volary.protocol.errors import IntegrityError
 from volary.store.supervisor import cluster_api, wal
 from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.process import create_socket_directory
 from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog
 
 pytestmark = pytest.mark.integration
@@ -228,3 +230,14 @@ def test_directory_stays_trusted_when_any_fsync_of_a_checkpoint_fails(directory,
     assert MemberDirectory(directory.path).inspect() is DirectoryState.TRUSTED
     directory.write_checkpoint()
     assert len(list(directory.path.glob("member/volary-*"))) == 2
+
+
+def test_start_deletes_the_temporary_files_of_its_killed_predecessor_only(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    leftovers = []
+    for name in ("own", "other"):
+        with create_socket_directory(tmp_path / name) as path:
+            leftovers.append(path)
+        path.mkdir()
+    with create_socket_directory(tmp_path / "own"):
+        assert [path.exists() for path in leftovers] == [False, True]

@@ -104,10 +104,13 @@ def _list_saved_urls(report: Report) -> frozenset[str]:
     """A revoked replica cannot answer. Without a saved list, any replica may be a member.
 
     The learner of a sole voter commits nothing without that voter, and may have to be revoked if it never runs.
+    A quorum of few voters may have promoted a learner, and be reverted as a whole, so their list proves nothing.
     """
     if report.members is None:
         return report.peer_urls
     voters = [member for member in report.members if not member.is_learner]
+    if len(voters) > 2 and 2 * get_majority(len(voters)) < len(report.peer_urls):
+        return report.peer_urls
     return report.peer_urls.intersection(member.peer_url for member in (voters if len(voters) == 1 else report.members))
 
 
@@ -132,7 +135,7 @@ def select_known_urls(etcd_id: int, members: Sequence[EtcdMember]) -> frozenset[
 def may_promote_learner(
     learner: EtcdMember, members: Sequence[EtcdMember], reports: Mapping[str, Report], replica_count: int
 ) -> bool:
-    """Return whether a majority has saved `learner`, so that every later cold start waits for it."""
+    """Return whether a majority of the voters has saved `learner`, so that every later cold start waits for it."""
     voter_urls = [member.peer_url for member in members if not member.is_learner]
 
     def has_saved_learner(report: Report) -> bool:
@@ -140,7 +143,7 @@ def may_promote_learner(
         return report.is_serving and has_id and learner.peer_url in report.peer_urls
 
     saved_count = sum(url in reports and has_saved_learner(reports[url]) for url in voter_urls)
-    return saved_count >= min(get_majority(replica_count), len(voter_urls))
+    return saved_count >= get_majority(min(replica_count, len(voter_urls)))
 
 
 def select_silent_member(

@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 
 from volary.configuration import Credentials
 from volary.identity.roster import parse_url
+from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
 from volary.store.config import EtcdConfig
 from volary.store.supervisor.binary import EtcdBinary
@@ -52,11 +53,15 @@ def create_socket_directory(etcd_directory: Path) -> Iterator[Path]:
     """Yield a private working directory. The caller holds the lock of `etcd_directory`.
 
     Backup tools cannot copy a socket, so it is in `etcd_directory` only if no temporary directory is writable.
+    A killed process leaves its directory behind, so the name identifies `etcd_directory` for the next start.
     """
+    prefix = f"{_SOCKET_DIRECTORY_PREFIX}{compute_hash(os.fsencode(etcd_directory.resolve()))[:16]}-"
     for path in etcd_directory.glob(f"{_SOCKET_DIRECTORY_PREFIX}*"):
         shutil.rmtree(path)
     try:
-        directory = tempfile.TemporaryDirectory(prefix=_SOCKET_DIRECTORY_PREFIX)
+        for path in Path(tempfile.gettempdir()).glob(f"{prefix}*"):
+            shutil.rmtree(path, ignore_errors=True)
+        directory = tempfile.TemporaryDirectory(prefix=prefix)
     except OSError:
         directory = tempfile.TemporaryDirectory(prefix=_SOCKET_DIRECTORY_PREFIX, dir=etcd_directory.absolute())
     with directory as name:
