@@ -1,6 +1,7 @@
 import pytest
 
-from volary.storage import scatter
+from volary.client import storage_nodes
+from volary.storage import disk, scatter, submission
 from volary.store.shards import rounds
 from volary.store.shards.calls import CALL_TIMEOUT_SECONDS, StorageCalls
 
@@ -15,4 +16,8 @@ def tolerate_slow_nodes(monkeypatch):
 
     monkeypatch.setattr(StorageCalls, "call_node", call_without_stall_timeout)
     monkeypatch.setattr(scatter, "MIN_SLOW_SECONDS", 3600.0)
+    monkeypatch.setattr(disk, "MAX_WRITE_SECONDS", 3600.0)
+    monkeypatch.setattr(submission, "REGISTRATION_RETRY_SECONDS", 15.0)
+    monkeypatch.setattr(storage_nodes, "DEADLINE_SECONDS", 3600.0)
+    monkeypatch.setattr(storage_nodes, "OVERLOAD_DEADLINE_SECONDS", 3600.0)
     monkeypatch.setattr(rounds, "MAX_LAG_SECONDS", 3600.0)

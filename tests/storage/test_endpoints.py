@@ -1,5 +1,6 @@
 """When a client leaves the storage nodes for the replicas."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -43,6 +44,46 @@ async def test_overload_does_not_move_to_the_replicas(errors):
 async def test_other_failures_do_and_only_an_outage_lasts(error, is_used):
     assert await call_failing_nodes(endpoints := create_endpoints(), error, error, error) is None
     assert endpoints.is_used == is_used
+
+
+def record_head(endpoints, version=0, is_active=True):
+    endpoints.record_head(version, SimpleNamespace(is_storage_active=is_active, denied_storage_fingerprints=()))
+
+
+@pytest.mark.parametrize("cause", ["inactive nodes", "store outage", "none"])
+async def test_a_bypass_ends_with_its_known_cause(monkeypatch, cause):
+    record_head(endpoints := create_endpoints())
+    assert await call_failing_nodes(endpoints, DOWN, DOWN, DOWN) is None
+    monkeypatch.setattr(storage_nodes, "_OUTAGE_SECONDS", -1.0 if cause == "store outage" else 3600.0)
+    if cause == "inactive nodes":
+        record_head(endpoints, is_active=False)
+        assert not endpoints.is_used
+    record_head(endpoints)
+    assert endpoints.is_used == (cause != "none")
+
+
+@pytest.mark.parametrize("activity", ["none", "commits", "slow transfer"])
+async def test_only_commits_and_transferred_bytes_extend_the_deadline(monkeypatch, activity):
+    """Each sample of the progress calls `get_progress`, so the test depends on no duration."""
+    monkeypatch.setattr(storage_nodes, "_SAMPLE_SECONDS", 0.001)
+    monkeypatch.setattr(storage_nodes, "DEADLINE_SECONDS", 0.01)
+    endpoints, sample_count, is_due = create_endpoints(), 0, asyncio.Event()
+
+    def get_progress():
+        nonlocal sample_count
+        sample_count += 1
+        if sample_count > 100:
+            is_due.set()
+        record_head(endpoints, sample_count if activity == "commits" else 0)
+        return 40 * sample_count if activity == "slow transfer" else 0
+
+    async def attempt(url, stall_timeout):
+        if not is_due.is_set():
+            raise BUSY
+        return "result"
+
+    assert await endpoints.call_any(attempt, 3600, get_progress) == (None if activity == "none" else "result")
+    assert endpoints.is_used == (activity != "none")
 
 
 async def test_two_nodes_are_not_used():

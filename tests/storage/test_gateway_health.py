@@ -19,11 +19,11 @@ async def test_the_gateway_counts_as_stalled_until_it_answers():
         monitor, received = dispatch.GatewayMonitor(channel), []
         for _ in range(dispatch.MAX_UNANSWERED_COUNT + 1):
             assert not monitor.is_stalled()
-            monitor.send_health(HEALTH)
+            monitor.send_health(HEALTH, frozenset())
         assert monitor.is_stalled()
-        async with dispatch.receive_connections(gateway_channel, received.append, asyncio.Protocol):
+        async with dispatch.receive_connections(gateway_channel, lambda *item: received.append(item), asyncio.Protocol):
             await wait_until(lambda: received)
-        monitor.send_health(HEALTH)
+        monitor.send_health(HEALTH, frozenset())
         assert not monitor.is_stalled()
 
 
@@ -45,6 +45,6 @@ async def test_each_process_reports_that_the_other_is_stalled(tmp_path, monkeypa
 
         with monkeypatch.context() as patch:
             patch.setattr(gateway, "MAX_HEALTH_AGE_SECONDS", 0.1)
-            patch.setattr(cluster.nodes[0].gateway_monitor, "send_health", lambda _: None)
+            patch.setattr(cluster.nodes[0].gateway_monitor, "send_health", lambda *_: None)
             await wait_until(lambda: cluster.gateways[0].get_health().state == "unreachable")
         await wait_until(lambda: cluster.gateways[0].get_health().state == "ready")

@@ -150,7 +150,6 @@ async def test_audit_waits_for_the_first_inventory_until_its_timeout(tmp_path, m
         assert await find_durability_problems(admin) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repairing-under-saturation.md")
 async def test_replica_becomes_ready_while_only_new_payloads_are_in_transit(tmp_path, monkeypatch):
     update_numbers = itertools.count()
 

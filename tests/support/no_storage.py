@@ -8,6 +8,8 @@ from volary.store.shards.nodes import StorageNodes
 
 class NoStorageNodes(StorageNodes):
     def __init__(self):
-        self._membership = SimpleNamespace(storage_nodes={})
+        self._membership = SimpleNamespace(storage_nodes={}, denied_node_ids=frozenset())
         self.holdings = Holdings(full_mask=1, max_update_count=0)
-        self.inventories = SimpleNamespace(select_nodes=lambda *_: frozenset(), is_overdue=lambda _: False)
+        self.inventories = SimpleNamespace(
+            select_nodes=lambda *_: frozenset(), select_incomplete_nodes=frozenset, is_overdue=lambda _: False
+        )

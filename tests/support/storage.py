@@ -76,7 +76,7 @@ class ShardedCluster(Cluster):
         followers = [part.follower for part in (*self.nodes.values(), *self.gateways.values())]
         return (
             index in self.gateways
-            and self.gateways[index].get_health().state in ("ready", "disk_full")
+            and self.gateways[index].get_health().state in ("ready", "disk_full", "read_errors")
             and all(node_id in replica.storage.reachable_ids for replica in self.replicas.values())
             and all(node_id in follower.membership.storage_nodes for follower in followers)
         )

@@ -215,11 +215,17 @@ def revoke_access(
     old_certificates: Annotated[
         bool, typer.Option("--old-certificates", help="Keep the members; revoke only certificates that were renewed.")
     ] = False,
+    allows_update_loss: Annotated[
+        bool,
+        typer.Option("--allow-update-loss", help="Revoke storage nodes even if only they may hold pending updates."),
+    ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Remove members and close their connections. Their pending updates are rejected as `revoked`."""
     revoke = revoke_old_certificates if old_certificates else revoke_members
-    _apply_edit(config, timeout, lambda roster, _: revoke(roster, _resolve_targets(roster, targets)))
+    _apply_edit(
+        config, timeout, lambda roster, _: revoke(roster, _resolve_targets(roster, targets)), allows_update_loss
+    )
 
 
 @commands.command("set")
@@ -382,11 +388,14 @@ def _enroll_applicants(
             typer.echo(f"warning: {config_paths[member_id]} was kept, and has other ports than the URLs.", err=True)
 
 
-def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster, str], Roster]) -> tuple[Roster, str]:
+def _apply_edit(
+    config: Path, timeout: float, edit: Callable[[Roster, str], Roster], allows_update_loss: bool = False
+) -> tuple[Roster, str]:
     """`edit` receives the current roster and the ID of its chain. Return the new roster and that ID."""
     admin_config = load_admin_config(config)
 
     async def apply_edit(client: StoreClient) -> tuple[Roster, str]:
+        client.allows_update_loss = allows_update_loss
         log = await open_admin_log(client, admin_config.credentials)
         signer, chain_id = Signer(admin_config.credentials), client.verifier.chain_id or ""
         return await change_roster(client, signer, lambda roster: edit(roster, chain_id), log), chain_id

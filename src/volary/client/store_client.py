@@ -113,6 +113,8 @@ class StoreClient:
         self._storage_upload_path: UploadPath | None = None
         self.encode_report: Callable[[], str] = str
         """Returns the `HeadQuery.report` of each poll."""
+        self.allows_update_loss = False
+        """`put_roster` may then revoke storage nodes that hold the last copy of a pending update."""
         self._signer = Signer(config.credentials)
         self._trust = RosterTrust(
             self.verifier, self._read_path, lambda: self.replicas.urls, config.credentials.certificate
@@ -228,7 +230,7 @@ class StoreClient:
                 await self.replicas.call_any(self._present_witness_if_due, self.timeout)
             storage_attempt = functools.partial(attempt, is_storage=True)
             if acknowledgement := await self.storage.call_any(
-                storage_attempt, self.timeout, lambda: held_size, send_padding
+                storage_attempt, self.timeout, lambda: held_size, send_padding, size
             ):
                 return acknowledgement
 
@@ -478,7 +480,8 @@ class StoreClient:
         await asyncio.gather(*(query_next_replica() for _ in range(len(self.replicas.urls) // 2 + 1)))
 
     async def put_roster(self, signed: Signed) -> None:
-        request = Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        path = "/v1/roster?allows_update_loss=true" if self.allows_update_loss else "/v1/roster"
+        request = Request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
         if self._trust.trusted is None:
             await self.get_roster()
         if self._trust.trusted is not None and self._trust.trusted.quorum.threshold == 1:
@@ -652,6 +655,7 @@ class StoreClient:
         if (seen := self._head) is not None:
             check_successor(seen, verified.head, verified.manifest)
         self._head = verified.head
+        self.storage.record_head(verified.head.version, verified.response)
         self.witness = Witness(verified.response.head, self.witness.acknowledgement, verified.response.manifest)
         return verified
 

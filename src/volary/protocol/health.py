@@ -38,6 +38,8 @@ _REPLICA_STATES = {
     "repairing": "is fetching data that it lacks",
     "no_quorum": "has no quorum",
     "disk_full": "has a full disk",
+    "disk_failing": "stores no slices, since its writes fail or hang",
+    "read_errors": "cannot read some of its slices",
     "lagging": "cannot index the newest version",
     "gateway_stalled": "serves no member, since its gateway process does not answer",
 }

@@ -168,6 +168,10 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """With `needs_quorum` and no `outcome_proof`: the `OutcomeStatement` of a final `outcome`, or with a nonce any."""
     nonces: tuple[Nonce, ...] = ()
     """Those of all polls that share the certificate of `head`."""
+    is_storage_active: bool = True
+    """False if this replica finds too few storage nodes ready, so that a client should not wait for them."""
+    denied_storage_fingerprints: tuple[Hash, ...] = ()
+    """Certificates of storage nodes in the roster that a lost roster has revoked."""
 
 
 def combine_nonces(nonces: Sequence[str]) -> str:
@@ -217,6 +221,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     """Of the steps that its release computes. None while it is unreachable."""
     is_fetching_payloads: bool = False
     """Its step waits for payloads that it lacks, so another replica should compute the step too."""
+    unreachable_storage_ids: tuple[str, ...] = ()
+    """The storage nodes that do not answer this replica."""
 
 
 class Status(msgspec.Struct, frozen=True):

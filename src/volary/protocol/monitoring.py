@@ -168,8 +168,8 @@ class StorageNodeHealth(msgspec.Struct, frozen=True):
     member_id: str
     url: str
     state: str
-    """`ready`, `disk_full`, `gateway_stalled`, `starting` or `unreachable`. In its own status, `no_quorum` without
-    the replicas, and `unreachable` if its main process does not report."""
+    """`ready`, `disk_full`, `disk_failing`, `read_errors`, `gateway_stalled`, `starting` or `unreachable`. In its own
+    status, `no_quorum` without the replicas, and `unreachable` if its main process does not report."""
     update_count: int
     """Updates of which it holds a slice."""
     free_disk_bytes: int | None = None

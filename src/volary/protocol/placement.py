@@ -4,14 +4,26 @@ Placement only balances the load. Nothing is safe because of it, so nodes may di
 """
 
 import functools
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
+
+from msgspec.structs import replace
 
 from volary.protocol.chain import rank_candidates
+from volary.protocol.roster import Member
 
 COPY_COUNT = 3
 """Of each slice of an acknowledged update. A roster with fewer storage nodes uses none."""
 AGREEMENT_COUNT = 2
 """Nodes that must compute the same output for a slice."""
+
+
+def remove_fingerprints(nodes: Mapping[str, Member], denied_fingerprints: Collection[str]) -> dict[str, Member]:
+    """Return `nodes` without those certificates. A node that has no other is omitted."""
+    return {
+        node_id: replace(node, fingerprints=fingerprints)
+        for node_id, node in nodes.items()
+        if (fingerprints := tuple(item for item in node.fingerprints if item not in denied_fingerprints))
+    }
 
 
 def list_slices(mask: int) -> list[int]:

@@ -62,6 +62,8 @@ class InventoryQuery(msgspec.Struct, frozen=True):
     cursor: Count
     releases: list[tuple[Hash, Count]]
     """Updates that the replica no longer needs, each with the cursor at which it decided that."""
+    denied_fingerprints: frozenset[Hash] = frozenset()
+    """Certificates in the roster that a lost roster has revoked."""
 
 
 class InventoryChanges(msgspec.Struct, frozen=True):
@@ -72,8 +74,12 @@ class InventoryChanges(msgspec.Struct, frozen=True):
     """By update ID: the slices that the node has fsynced."""
     free_disk_bytes: Count
     is_disk_full: bool
+    """The node accepts no slices. `is_disk_failing` names another cause than free space."""
     is_gateway_stalled: bool
     """The node serves no member. It still holds and computes its slices."""
+    is_disk_failing: bool = False
+    has_unreadable_records: bool = False
+    """The node may hold any slice that its inventory omits."""
 
 
 class StepContext(msgspec.Struct, frozen=True):
@@ -115,3 +121,5 @@ class RegistrationResult(msgspec.Struct, frozen=True, array_like=True):
 
     acknowledgement: Signed | None = None
     refusal: Refusal | None = None
+    reported_masks: dict[str, Mask] | None = None
+    """If the refusal is for lack of copies: the slices of the update that each node has reported to this replica."""

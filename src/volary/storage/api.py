@@ -21,6 +21,7 @@ from volary.protocol.roster import Role
 from volary.protocol.storage import Bundle, CopyOrder, InventoryChanges, InventoryQuery, Mask, Registration, StepCall
 from volary.protocol.update import compute_update_id
 from volary.storage.copies import SliceCopies
+from volary.storage.denials import Denials
 from volary.storage.downloads import BlobCache
 from volary.storage.metrics import StorageMetrics
 from volary.storage.scatter import Scatter
@@ -124,13 +125,14 @@ class MemberApi:
 
 @dataclass(kw_only=True)
 class SliceApi:
-    """For replicas and other storage nodes. It also works while this node cannot reach a quorum of the replicas."""
+    """For replicas and other storage nodes."""
 
     membership: Membership
     log: SliceLog
     calls: StorageCalls
     copies: SliceCopies
     sessions: StepSessions
+    denials: Denials
     is_gateway_stalled: Callable[[], bool]
 
     def list_routes(self) -> list[Route]:
@@ -154,6 +156,8 @@ class SliceApi:
         return _create_response(True)
 
     async def _read_bundles(self, request: web.Request, caller: Identity) -> web.Response:
+        if caller.role is Role.STORAGE and not self.denials.is_known:
+            raise UnavailableError("too few replicas have called this node since its start")
         masks = await read_object(request, list[tuple[Hash, Mask]])
         if len(masks) > messages.MAX_BATCH_SIZE:
             raise RefusalError(Reason.BAD_REQUEST, f"got {len(masks)} masks, the limit is {messages.MAX_BATCH_SIZE}")
@@ -165,15 +169,23 @@ class SliceApi:
 
     async def _get_inventory(self, request: web.Request, caller: Identity) -> web.Response:
         query, log = await read_object(request, InventoryQuery, _MAX_BODY_BYTES), self.log
+        self.denials.record_report(caller.member_id, query.denied_fingerprints)
         cursor = 0
         if query.log_id == log.log_id:
             await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
             if (cursor := query.cursor) == log.cursor:
                 await log.changed.wait(messages.HOLD_SECONDS)
-        masks, is_stalled = log.list_changes(cursor), self.is_gateway_stalled()
-        return _create_response(
-            InventoryChanges(log.log_id, log.cursor, masks, log.free_bytes, log.is_full, is_stalled)
+        changes = InventoryChanges(
+            log_id=log.log_id,
+            cursor=log.cursor,
+            masks=log.list_changes(cursor),
+            free_disk_bytes=log.disk.free_bytes,
+            is_disk_full=not log.disk.is_writable,
+            is_gateway_stalled=self.is_gateway_stalled(),
+            is_disk_failing=log.disk.is_failing and not log.disk.is_full,
+            has_unreadable_records=log.has_unreadable_records,
         )
+        return _create_response(changes)
 
     async def _advance_step(self, request: web.Request, caller: Identity) -> web.Response:
         call = await read_object(request, StepCall, _MAX_BODY_BYTES)

@@ -18,7 +18,7 @@ from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.storage import SLICE_PROTOCOL
 from volary.store.api.listener import BACKLOG, BatchAcceptor
 
-MAX_MESSAGE_BYTES = 64 * 1024
+MAX_MESSAGE_BYTES = 2**20
 MAX_UNANSWERED_COUNT = 20
 """Of health messages. A count, unlike a timeout, does not advance while both processes are paused."""
 
@@ -59,7 +59,8 @@ def get_local_url(listener: socket.socket) -> str:
 def create_channel() -> tuple[socket.socket, socket.socket]:
     """Return the ends of the main process and of the gateway.
 
-    A message of the main process is either a socket or the node's health. The gateway answers each health message.
+    A message of the main process is either a socket, or the node's health with the denied certificates. The gateway
+    answers each health message.
     """
     sender, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
     sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _CHANNEL_BUFFER_BYTES)
@@ -77,13 +78,13 @@ class GatewayMonitor:
     def is_stalled(self) -> bool:
         return self._unanswered_count > MAX_UNANSWERED_COUNT
 
-    def send_health(self, health: StorageNodeHealth) -> None:
+    def send_health(self, health: StorageNodeHealth, denied_fingerprints: frozenset[str]) -> None:
         with contextlib.suppress(OSError):
             while self._channel.recv(1):
                 self._unanswered_count = 0
         self._unanswered_count += 1
         with contextlib.suppress(OSError):  # The gateway is behind, and the next message replaces this one.
-            self._channel.send(encode_object(health))
+            self._channel.send(encode_object((health, denied_fingerprints)))
 
 
 @contextlib.asynccontextmanager
@@ -108,7 +109,7 @@ async def dispatch_connections(
 @contextlib.asynccontextmanager
 async def receive_connections(
     channel: socket.socket,
-    on_health: Callable[[StorageNodeHealth], None],
+    on_health: Callable[[StorageNodeHealth, frozenset[str]], None],
     create_protocol: Callable[[], asyncio.BaseProtocol],
 ) -> AsyncIterator[None]:
     """For the gateway."""
@@ -116,7 +117,7 @@ async def receive_connections(
     def receive_message(source: socket.socket) -> socket.socket | None:
         data, descriptors, *_ = socket.recv_fds(source, MAX_MESSAGE_BYTES, 1)
         if len(data) > 1:
-            on_health(decode_object(data, StorageNodeHealth))
+            on_health(*decode_object(data, tuple[StorageNodeHealth, frozenset[str]]))
             source.send(b"\0")
         return socket.socket(fileno=descriptors[0]) if descriptors else None
 

@@ -60,7 +60,7 @@ class Gateway:
     def __init__(self, follower: StoreFollower, settings: GatewaySettings) -> None:
         config, client, layout = follower.config, follower.client, follower.layout
         self.follower = follower
-        self.record_health(settings.health)
+        self.record_health(settings.health, frozenset())
         context, urls = create_client_context(config.credentials), {follower.member_id: settings.local_url}
         self.calls = StorageCalls(layout, follower.membership, context, client.verifier, urls)
         self.scatter = Scatter(layout, follower.membership, self.calls)
@@ -83,7 +83,8 @@ class Gateway:
         for part in (self.submissions, self.cache, self.calls):
             await part.close()
 
-    def record_health(self, health: StorageNodeHealth) -> None:
+    def record_health(self, health: StorageNodeHealth, denied_fingerprints: frozenset[str]) -> None:
+        self.follower.membership.deny_certificates(denied_fingerprints)
         self._main_health, self._main_health_time = health, time.monotonic()
 
     def get_health(self) -> StorageNodeHealth:

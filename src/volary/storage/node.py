@@ -18,6 +18,8 @@ from volary.protocol.monitoring import StorageNodeHealth
 from volary.storage.api import SliceApi
 from volary.storage.config import StorageConfig
 from volary.storage.copies import SliceCopies
+from volary.storage.denials import Denials
+from volary.storage.disk import PROBE_INTERVAL
 from volary.storage.dispatch import GatewayMonitor, create_channel, dispatch_connections, get_local_url, open_listeners
 from volary.storage.follower import FOLLOW_INTERVAL, StoreFollower, open_follower
 from volary.storage.gateway import GatewaySettings, run_gateway_process
@@ -28,6 +30,7 @@ from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.shards.calls import StorageCalls
 
 _MAINTENANCE_INTERVAL = 0.5
+_READ_RETRY_INTERVAL = 2.0
 _EXPIRY_INTERVAL = 60.0
 
 logger = logging.getLogger(__name__)
@@ -50,6 +53,7 @@ class StorageNode:
             calls=self.calls,
             copies=self.copies,
             sessions=self.sessions,
+            denials=Denials(membership),
             is_gateway_stalled=self.gateway_monitor.is_stalled,
         )
 
@@ -60,12 +64,18 @@ class StorageNode:
     def get_health(self) -> StorageNodeHealth:
         member_id = self.follower.member_id
         member = self.follower.membership.storage_nodes.get(member_id)
-        state = "no_quorum" if not self.follower.is_ready else "disk_full" if self.log.is_full else "ready"
-        return StorageNodeHealth(member_id, (member and member.url) or "", state, len(self.log), self.log.free_bytes)
+        url = (member and member.url) or ""
+        return StorageNodeHealth(member_id, url, self._get_state(), len(self.log), self.log.disk.free_bytes)
+
+    def _get_state(self) -> str:
+        if not self.follower.is_ready:
+            return "no_quorum"
+        if not self.log.disk.is_writable:
+            return "disk_full" if self.log.disk.is_full else "disk_failing"
+        return "read_errors" if self.log.has_unreadable_records else "ready"
 
     async def maintain_resources(self) -> None:
-        self.log.measure_free_space()
-        self.gateway_monitor.send_health(self.get_health())
+        self.gateway_monitor.send_health(self.get_health(), self.follower.membership.denied_fingerprints)
         await self.sessions.end_idle_sessions()
         await self.sessions.start_spare_child()
 
@@ -93,6 +103,8 @@ async def run_storage_node(
             run_gateway(GatewaySettings(config, get_local_url(listeners[0]), node.get_health()), gateway_channel),
             run_periodically(follower.follow_store, FOLLOW_INTERVAL),
             run_periodically(node.maintain_resources, _MAINTENANCE_INTERVAL),
+            run_periodically(node.log.disk.probe_disk, PROBE_INTERVAL),
+            run_periodically(node.log.retry_unreadable_records, _READ_RETRY_INTERVAL),
             run_periodically(node.log.scrub_records, SCRUB_INTERVAL),
             run_periodically(trim_heap, TRIM_INTERVAL),
             run_periodically(ExpiryMonitor(config.credentials).log_expiry, _EXPIRY_INTERVAL),

@@ -8,6 +8,7 @@ import logging
 import math
 import time
 from collections import defaultdict, deque
+from collections.abc import Mapping
 
 from volary.codec.layout import Layout
 from volary.codec.slicing import get_slice_count
@@ -23,6 +24,7 @@ MIN_SLOW_SECONDS = 5.0
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
 _SLOW_PENALTY_SECONDS = 15.0
+_UNREPORTED_PENALTY_SECONDS = 30.0
 _MAX_BASE_SECONDS = 1.5
 _BASE_SAMPLE_COUNT = 1024
 
@@ -41,7 +43,21 @@ class Scatter:
         self._recent_seconds = deque[float](maxlen=_BASE_SAMPLE_COUNT)
 
     def count_working_nodes(self) -> int:
-        return len(self._membership.storage_nodes.keys() - self._down_ids)
+        """A slow node does not count, since the replicas take a new upload sooner than it would."""
+        return len(self._membership.storage_nodes.keys() - self._probe_times.keys())
+
+    def suspend_unreported_nodes(self, stored_masks: Mapping[str, int], reported_masks: Mapping[str, int]) -> list[str]:
+        """Stop using the nodes that have accepted slices of an update, but not reported them, and return those.
+
+        Return none if they are so many that the replicas are the likelier cause.
+        """
+        node_ids = [node_id for node_id, mask in stored_masks.items() if mask & ~reported_masks.get(node_id, 0)]
+        if len(node_ids) >= COPY_COUNT:
+            return []
+        for node_id in node_ids:
+            self._down_ids.add(node_id)
+            self._suspend_node(node_id, _UNREPORTED_PENALTY_SECONDS)
+        return node_ids
 
     async def probe_nodes(self) -> None:
         """Use a node again once it accepts an empty write."""
@@ -52,19 +68,23 @@ class Scatter:
                     await self._calls.call_node(node_id, BUNDLES_PATH, [], bool)
             except UnavailableError:
                 return
-            del self._probe_times[node_id]
-            self._down_ids.discard(node_id)
+            if self._probe_times[node_id] <= time.monotonic():
+                del self._probe_times[node_id]
+                self._down_ids.discard(node_id)
 
         due_ids = [node_id for node_id, probe_time in self._probe_times.items() if probe_time <= time.monotonic()]
         await asyncio.gather(*map(probe_node, due_ids))
 
-    async def store_bundle(self, bundle: Bundle) -> float:
+    async def store_bundle(self, bundle: Bundle, stored_masks: dict[str, int] | None = None) -> float:
         """A failed or slow node is replaced for each of its slices, and its write still counts if it ends.
+
+        `stored_masks` has the slices that each node holds already, and receives those that it then confirms.
 
         Return the seconds until all but two nodes had answered, or the excess over the fastest recent scatter if
         that is more. Uploads thus slow down for a queue at one node, before it is replaced, but not for its distance.
         """
-        sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
+        stored_masks = {} if stored_masks is None else stored_masks
+        sent_masks = defaultdict(int, stored_masks)
         writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
         failed_ids: set[str] = set()
         first_time = start_time = time.monotonic()
@@ -81,7 +101,7 @@ class Scatter:
             for write in done:
                 node_id, mask = writes.pop(write)
                 if write.result():
-                    stored_masks[node_id] |= mask
+                    stored_masks[node_id] = stored_masks.get(node_id, 0) | mask
                 else:
                     failed_ids.add(node_id)
                     self._down_ids.add(node_id)
@@ -115,4 +135,4 @@ class Scatter:
     def _suspend_node(self, node_id: str, seconds: float) -> None:
         if node_id not in self._probe_times:
             logger.warning("a storage node is slow or down", extra={"node": node_id})
-            self._probe_times[node_id] = time.monotonic() + seconds
+        self._probe_times[node_id] = max(self._probe_times.get(node_id, 0.0), time.monotonic() + seconds)

@@ -1,7 +1,8 @@
 """The bundles on this node's disk, and the changes that the replicas follow.
 
-Invariant: the inventory lists a slice only after it was fsynced, and only until a read finds it damaged. An update is
-deleted only after a majority of the replicas has released it since this node last stored it.
+Invariant: the inventory lists a slice only after it was fsynced, and not while a read finds it damaged or unreadable.
+A record is deleted only if its bytes were read and are damaged, or after a majority of the replicas has released its
+update since this node last stored it. An unreadable record is kept, and `has_unreadable_records` reports it.
 """
 
 import asyncio
@@ -11,7 +12,6 @@ import logging
 import mmap
 import operator
 import secrets
-import shutil
 import struct
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -25,6 +25,7 @@ from volary.protocol.encoding import Buffer, append_object, compute_hash, decode
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.storage import Bundle
 from volary.protocol.update import compute_signature_checksum
+from volary.storage.disk import DiskMonitor
 from volary.store.blobs.payload_log import Location, PayloadLog, get_segment_path, read_envelope_into
 from volary.store.shards.bundles import get_bundle_mask, merge_bundles, select_pieces, verify_pieces
 from volary.store.shards.calls import count_bundle_bytes
@@ -111,6 +112,7 @@ def map_records(directory: Path, layout: Layout, updates: Iterable[Records], mas
 class _Entry:
     record_masks: tuple[int, ...]
     cursor: int
+    unreadable_masks: tuple[int, ...] = ()
     releaser_ids: set[str] = field(default_factory=set)
 
     @property
@@ -121,11 +123,10 @@ class _Entry:
 class SliceLog:
     def __init__(self, directory: Path, layout: Layout, min_free_bytes: int = 0) -> None:
         """Blocks while it scans `directory`."""
-        self._min_free_bytes = min_free_bytes
         self._layout = layout
         self._records = PayloadLog(directory, verify_record=self._verify_record)
         self.directory = directory
-        self.measure_free_space()
+        self.disk = DiskMonitor(directory, min_free_bytes)
         self.log_id = secrets.token_hex(16)
         self.cursor = 0
         self.changed = Notifier()
@@ -137,19 +138,22 @@ class SliceLog:
             max_batch_size=_MAX_APPEND_BYTES,
             get_size=lambda item: count_bundle_bytes(item[1]),
         )
-        for name in self._records.list_update_ids():
-            key = self._records.read_prefix(name, _KEY.size)
-            if len(key) == _KEY.size and compute_hash(key) == name:
-                update_id, mask = _KEY.unpack(key)
-                self._record_change(update_id.hex(), [mask])
-            else:
-                self._records.delete_envelopes([name])
+        self._unreadable_ids: set[str] = set()
+        """The updates whose entry has `unreadable_masks`."""
+        self._has_unidentified_records = False
+        """A read error hides a part of a segment, or the key of a record."""
+        self._add_identified_records(*self._identify_records(frozenset()))
 
     async def close(self) -> None:
         await self._writes.close()
 
     def __len__(self) -> int:
         return len(self._entries)
+
+    @property
+    def has_unreadable_records(self) -> bool:
+        """While it is true, the node may hold any slice that the inventory omits."""
+        return bool(self._unreadable_ids) or self._has_unidentified_records
 
     def get_mask(self, update_id: str) -> int:
         return self._entries[update_id].mask if update_id in self._entries else 0
@@ -163,17 +167,10 @@ class SliceLog:
             masks[update_id] = entry.mask
         return masks
 
-    def measure_free_space(self) -> None:
-        self.free_bytes = shutil.disk_usage(self.directory).free
-
-    @property
-    def is_full(self) -> bool:
-        return self.free_bytes < self._min_free_bytes
-
     async def store_bundles(self, bundles: Iterable[tuple[str, Bundle]]) -> None:
         """`bundles` are verified, and paired with their update IDs. Return once they are fsynced."""
-        if self.is_full or not all(await asyncio.gather(*map(self._writes.enqueue, bundles))):
-            raise RefusalError(Reason.DISK_FULL, f"cannot write slices; {self.free_bytes} bytes are free")
+        if not self.disk.is_writable or not all(await asyncio.gather(*map(self._writes.enqueue, bundles))):
+            raise RefusalError(Reason.DISK_FULL, f"cannot write slices; {self.disk.free_bytes} bytes are free")
 
     async def read_bundles(self, masks: Sequence[tuple[str, int]]) -> list[Bundle | None]:
         """`masks` pairs update IDs with slices. Return the intact ones of each update, or None if there is none."""
@@ -189,18 +186,21 @@ class SliceLog:
         return bundles
 
     async def verify_updates(self, update_ids: Iterable[str]) -> int:
-        """Read every record of these updates, and remove the damaged ones from the inventory. Return the bytes read."""
-        names = {
-            _get_record_name(update_id, mask): update_id
-            for update_id in update_ids
-            for mask in self._list_record_masks(update_id, -1)
-        }
-        if not names:
+        """Read every record of these updates, and keep the intact ones in the inventory. Return the bytes read."""
+        masks = {update_id: self._get_record_masks(update_id) for update_id in update_ids}
+        if not (names := [name for record_masks in masks.values() for name in record_masks]):
             return 0
         size = await asyncio.to_thread(lambda: sum(len(self._records.read_envelope(name) or b"") for name in names))
-        for update_id in self._entries.keys() & {names[name] for name in self._records.select_missing(names)}:
-            self._record_change(update_id, [])
+        for update_id in self._entries.keys() & masks.keys():
+            self._update_entry(update_id)
         return size
+
+    async def retry_unreadable_records(self) -> None:
+        """Return to the inventory what has become readable."""
+        if self._has_unidentified_records:
+            known_names = {name for update_id in self._entries for name in self._get_record_masks(update_id)}
+            self._add_identified_records(*await asyncio.to_thread(self._identify_records, known_names))
+        await self.verify_updates(list(self._unreadable_ids))
 
     async def scrub_records(self) -> None:
         """Make one pass. The replicas then restore what it has removed, before the other copies are damaged too."""
@@ -218,7 +218,9 @@ class SliceLog:
             if (entry := self._entries.get(update_id)) is not None and entry.cursor <= cursor:
                 entry.releaser_ids.add(replica_id)
                 if 2 * len(entry.releaser_ids.intersection(replica_ids)) > len(replica_ids):
-                    names = (_get_record_name(update_id, mask) for mask in self._entries.pop(update_id).record_masks)
+                    del self._entries[update_id]
+                    self._unreadable_ids.discard(update_id)
+                    names = (_get_record_name(update_id, mask) for mask in entry.record_masks + entry.unreadable_masks)
                     locations |= {name: found for name in names if (found := self._records.find_location(name))}
         if locations:
             await asyncio.to_thread(self._records.delete_records, locations)
@@ -234,13 +236,50 @@ class SliceLog:
         entry = self._entries.get(update_id)
         return [record_mask for record_mask in entry.record_masks if record_mask & mask] if entry else []
 
-    def _record_change(self, update_id: str, added_masks: Iterable[int]) -> None:
-        previous = self._entries.pop(update_id, _Entry((), 0))
-        masks = {_get_record_name(update_id, mask): mask for mask in (*added_masks, *previous.record_masks)}
-        if missing_names := self._records.select_missing(masks):
-            self._records.delete_envelopes(missing_names)
+    def _get_record_masks(self, update_id: str) -> dict[str, int]:
+        """Return the mask of each record by its name, whether it is readable or not."""
+        entry = self._entries.get(update_id, _Entry((), 0))
+        return {_get_record_name(update_id, mask): mask for mask in entry.record_masks + entry.unreadable_masks}
+
+    def _identify_records(self, known_names: Collection[str]) -> tuple[list[tuple[str, int]], bool]:
+        """Return the update ID and the mask of each other record, and whether a read error hides any. It blocks."""
+        self._records.resume_scans()
+        keys, is_incomplete = [], self._records.has_incomplete_scans()
+        for name, location in self._records.list_locations().items():
+            if name in known_names:
+                continue
+            try:
+                key = self._records.read_prefix(name, _KEY.size)
+            except OSError:
+                is_incomplete = True
+                continue
+            if len(key) == _KEY.size and compute_hash(key) == name:
+                update_id, mask = _KEY.unpack(key)
+                keys.append((update_id.hex(), mask))
+            else:
+                self._records.delete_records({name: location})
+        return keys, is_incomplete
+
+    def _add_identified_records(self, keys: Iterable[tuple[str, int]], is_incomplete: bool) -> None:
+        for update_id, mask in keys:
+            self._update_entry(update_id, mask)
+        self._has_unidentified_records = is_incomplete
+
+    def _update_entry(self, update_id: str, added_mask: int | None = None) -> None:
+        """Follow the state of the update's records. The cursor advances for a change, and for each added record."""
+        masks = self._get_record_masks(update_id)
+        if added_mask is not None:
+            masks[_get_record_name(update_id, added_mask)] = added_mask
+        missing_names = self._records.select_missing(masks)
+        readable_masks = tuple(sorted(masks[name] for name in masks.keys() - missing_names))
+        unreadable_masks = tuple(sorted(masks[name] for name in missing_names if self._records.find_location(name)))
+        entry = self._entries.get(update_id, _Entry((), 0))
+        if added_mask is None and (readable_masks, unreadable_masks) == (entry.record_masks, entry.unreadable_masks):
+            return
         self.cursor += 1
-        self._entries[update_id] = _Entry(tuple(masks[name] for name in masks.keys() - missing_names), self.cursor)
+        self._entries.pop(update_id, None)
+        self._entries[update_id] = _Entry(readable_masks, self.cursor, unreadable_masks)
+        (self._unreadable_ids.add if unreadable_masks else self._unreadable_ids.discard)(update_id)
         self.changed.notify_all()
 
     async def _write_batch(self, bundles: list[tuple[str, Bundle]]) -> list[bool]:
@@ -250,12 +289,12 @@ class SliceLog:
             for key, (_, bundle) in zip(masks, bundles, strict=True)
         ]
         try:
-            if self.is_full:
+            if self.disk.is_full:
                 return [False] * len(bundles)
-            await asyncio.to_thread(self._records.append_envelopes, records)
+            await self.disk.run_write(functools.partial(self._records.append_envelopes, records))
         except OSError as error:
             logger.warning("cannot write slices", extra={"error": str(error)})
             return [False] * len(bundles)
         for update_id, mask in masks:
-            self._record_change(update_id, [mask])
+            self._update_entry(update_id, mask)
         return [True] * len(bundles)

@@ -28,11 +28,19 @@ MAX_SAVE_COUNT = 256
 ADMISSION_SECONDS = 10.0
 """A trainer asks with an empty body first. The upload that follows within this time needs no second admission."""
 SAVE_TIMEOUT_SECONDS = 20.0
+REGISTRATION_RETRY_SECONDS = 3.0
+"""Covers several replicas, so that one alone cannot have a holder replaced."""
 
 _UPLOAD_HOLD_SECONDS = 1.5
 """Below a trainer's stall timeout, after which it would upload again elsewhere."""
 _REGISTRATION_CONCURRENCY = 8
-_REGISTRATION_RETRY_SECONDS = 5.0
+
+
+def _read_result(result: RegistrationResult) -> Signed | None:
+    """Return None if the store needs the payload."""
+    if refusal := result.refusal:
+        raise RefusalError(refusal.reason, refusal.message, refusal.expected)
+    return result.acknowledgement
 
 
 class StorageSubmissions:
@@ -87,7 +95,7 @@ class StorageSubmissions:
         if len(self._saves) >= MAX_SAVE_COUNT:
             raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
         await self.pacer.wait_for_admission(admission.payload_size, waited_seconds)
-        if acknowledgement := await self._register_update(admission):
+        if acknowledgement := _read_result(await self._queues[False].enqueue(admission)):
             return acknowledgement
         self._admissions[trainer] = update_id, time.monotonic() + ADMISSION_SECONDS
         return None
@@ -107,24 +115,48 @@ class StorageSubmissions:
         return task
 
     async def _save_update(self, update_id: str, admission: Registration, payload: bytes) -> Signed:
+        """A holder whose copies the replicas do not hear of is replaced, like one that has refused them."""
         bundle = self._validate_and_split(admission, payload)
         registration = Registration(admission.header, admission.signature, admission.payload_size, is_stored=True)
+        stored_masks: dict[str, int] = {}
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
-                await self._scatter_bundle(bundle, len(payload))
-                acknowledgement = await retry_operation(
-                    lambda: self._register_update(registration), _REGISTRATION_RETRY_SECONDS
-                )
+                await self._scatter_bundle(bundle, len(payload), stored_masks)
+                while (acknowledgement := await self._register_copies(registration, stored_masks)) is None:
+                    await self._scatter.store_bundle(bundle, stored_masks)
         except TimeoutError:
             raise UnavailableError(f"update {update_id} was not saved within {SAVE_TIMEOUT_SECONDS} s") from None
-        if acknowledgement is None:
-            raise UnavailableError(f"a replica neither acknowledged nor refused update {update_id}")
         return acknowledgement
 
-    async def _scatter_bundle(self, bundle: Bundle, size: int) -> None:
+    async def _register_copies(self, registration: Registration, stored_masks: dict[str, int]) -> Signed | None:
+        """Return None after removing from `stored_masks` the nodes that have not reported their slices in time."""
+        reported_masks: dict[str, int] | None = None
+
+        async def register_update() -> Signed:
+            nonlocal reported_masks
+            result = await self._queues[True].enqueue(registration)
+            if result.reported_masks is not None:
+                earlier = reported_masks or {}
+                reported_masks = {key: earlier.get(key, 0) | result.reported_masks.get(key, 0) for key in stored_masks}
+            if (acknowledgement := _read_result(result)) is None:
+                raise UnavailableError(f"a replica neither acknowledged nor refused {registration.header}")
+            return acknowledgement
+
+        try:
+            return await retry_operation(register_update, REGISTRATION_RETRY_SECONDS)
+        except RefusalError as error:
+            if error.reason is not Reason.UNAVAILABLE or reported_masks is None:
+                raise
+            if not (node_ids := self._scatter.suspend_unreported_nodes(stored_masks, reported_masks)):
+                raise
+        for node_id in node_ids:
+            del stored_masks[node_id]
+        return None
+
+    async def _scatter_bundle(self, bundle: Bundle, size: int, stored_masks: dict[str, int]) -> None:
         self.pacer.scattering_bytes += size
         try:
-            self.pacer.record_scatter(await self._scatter.store_bundle(bundle), size)
+            self.pacer.record_scatter(await self._scatter.store_bundle(bundle, stored_masks), size)
         except asyncio.CancelledError:
             self.pacer.record_scatter(SAVE_TIMEOUT_SECONDS, 0)
             raise
@@ -144,13 +176,6 @@ class StorageSubmissions:
         if not header.slice_root or compute_slice_root(bundle.piece_hashes) != header.slice_root:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have slice_root {header.slice_root!r}")
         return bundle
-
-    async def _register_update(self, registration: Registration) -> Signed | None:
-        """Return None if the store needs the payload."""
-        result = await self._queues[registration.is_stored].enqueue(registration)
-        if refusal := result.refusal:
-            raise RefusalError(refusal.reason, refusal.message, refusal.expected)
-        return result.acknowledgement
 
     async def _send_batch(self, registrations: list[Registration]) -> list[RegistrationResult]:
         return await self._client.register_updates(registrations, next(self._batch_indices))

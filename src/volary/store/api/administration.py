@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
@@ -24,6 +25,10 @@ from volary.store.recovery.lost_revocations import LostRosterReceiver
 from volary.store.retention.archive import Archive
 
 
+class _RosterQuery(msgspec.Struct):
+    allows_update_loss: bool = False
+
+
 @dataclass(kw_only=True)
 class AdministrationApi:
     ledger: Ledger
@@ -44,8 +49,9 @@ class AdministrationApi:
 
     async def _put_roster(self, request: web.Request, caller: Identity) -> web.Response:
         signed = await read_message(request, Signed, MAX_ROSTER_BYTES)
+        query = parse_fields(request.query, _RosterQuery)
         await self.readmissions.prepare_roster_change(signed)
-        await self.roster_changes.change_roster(signed)
+        await self.roster_changes.change_roster(signed, query.allows_update_loss)
         return create_empty_response()
 
     async def _put_lost_roster(self, request: web.Request, caller: Identity) -> web.Response:

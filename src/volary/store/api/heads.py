@@ -35,6 +35,7 @@ from volary.store.quorum.certifier import Certifier
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
+from volary.store.shards.nodes import StorageNodes
 
 
 @dataclass(kw_only=True)
@@ -49,6 +50,7 @@ class HeadApi:
     outcomes: Outcomes
     witnesses: WitnessChecker
     contacts: Contacts
+    storage: StorageNodes
 
     def list_routes(self) -> list[Route]:
         return [
@@ -89,6 +91,8 @@ class HeadApi:
             outcome_proof=outcome_proof,
             signed_outcome=signed_outcome,
             nonces=nonces,
+            is_storage_active=self.storage.is_active,
+            denied_storage_fingerprints=self.storage.denied_fingerprints,
         )
         return create_json_response(response)
 

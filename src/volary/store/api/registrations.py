@@ -32,6 +32,10 @@ class _PayloadNeededError(Exception):
     """The update is admitted."""
 
 
+class _CopiesMissingError(Exception):
+    """Its argument is the update's ID."""
+
+
 @dataclass(kw_only=True)
 class RegistrationApi:
     submissions: Submissions
@@ -53,6 +57,11 @@ class RegistrationApi:
             return RegistrationResult(await self._acknowledge_update(registration))
         except _PayloadNeededError:
             return RegistrationResult()
+        except _CopiesMissingError as error:
+            update_id, holdings = str(error), self.storage.holdings
+            message = f"the storage nodes have not reported every copy of update {update_id}"
+            masks = {node_id: holdings.get_mask(node_id, update_id) for node_id in self.membership.storage_nodes}
+            return RegistrationResult(refusal=Refusal(Reason.UNAVAILABLE, message), reported_masks=masks)
         except RefusalError as error:
             return RegistrationResult(refusal=Refusal(error.reason, error.message, error.expected))
         except IntegrityError as error:
@@ -73,7 +82,7 @@ class RegistrationApi:
                 raise _PayloadNeededError
             holdings = self.storage.holdings
             if not await self.storage.inventories.wait_until(lambda: holdings.is_durable(update_id), RESPONSE_SECONDS):
-                raise UnavailableError(f"the storage nodes have not reported every copy of update {update_id}")
+                raise _CopiesMissingError(update_id)
 
         query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, registration.payload_size)
         acknowledgement = await self.submissions.submit_update(update_id, header, query, wait_for_copies, signature)

@@ -21,6 +21,7 @@ from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import Hash, decode_object
 from volary.protocol.errors import IntegrityError
+from volary.store.blobs.absence import is_file_absent
 from volary.store.blobs.packs import MAX_PACK_BYTES, ChainPacks
 from volary.store.blobs.payload_log import PayloadLog
 
@@ -131,7 +132,7 @@ class BlobDirectory:
         """Return whether the blob is certainly in no file, whether readable or not."""
         if kind is BlobKind.UPDATE:
             return self.payloads.is_absent(name)
-        if name in self._unreadable_names[kind] or os.path.exists(f"{self.root}/{kind}/{name}"):
+        if name in self._unreadable_names[kind] or not is_file_absent(f"{self.root}/{kind}/{name}"):
             return False
         return kind is not BlobKind.CHAIN or self.packs.is_absent(name)
 

@@ -18,6 +18,7 @@ import msgspec
 from volary.files import is_data_lost, write_file_atomically
 from volary.protocol.encoding import FORMAT_VERSION, Buffer, compute_hash
 from volary.protocol.errors import UnavailableError
+from volary.store.blobs.absence import is_absence_proven
 from volary.store.metadata.sqlite_errors import SQLITE_ERRORS, is_database_damaged
 
 MAX_PACK_BYTES = 8 * 2**20
@@ -125,9 +126,9 @@ class ChainPacks:
             with open(f"{self._directory}/{file}", "rb", buffering=0) as stream:
                 stream.seek(offset)
                 return stream.read(size)
-        except FileNotFoundError:
-            return b""
         except OSError as error:
+            if is_absence_proven(error):
+                return b""
             if not is_data_lost(error):
                 raise
             with self._lock:

@@ -24,6 +24,7 @@ from volary.files import is_data_lost, list_files, sync_directory
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import FORMAT_VERSION, Buffer
 from volary.protocol.errors import IntegrityError
+from volary.store.blobs.absence import is_absence_proven
 
 SEGMENT_SIZE = 16 * 2**20
 
@@ -67,12 +68,13 @@ def read_envelope_into(
         with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
             os.preadv(file.fileno(), [target], location.offset)
         verify_record(update_id, target)
-    except (IntegrityError, FileNotFoundError):
+    except IntegrityError:
         return False
     except OSError as error:
         if not is_data_lost(error):
             raise
-        on_read_error(error)
+        if not is_absence_proven(error):
+            on_read_error(error)
         return False
     return True
 
@@ -111,12 +113,12 @@ class PayloadLog:
     def _resume_scan(self, segment: int) -> OSError | None:
         """Return the read error that left the scan incomplete, if any."""
         try:
-            with contextlib.suppress(FileNotFoundError):
-                self._scan_segment(segment)
+            self._scan_segment(segment)
         except OSError as error:
             if not is_data_lost(error):
                 raise
-            return error
+            if not is_absence_proven(error):
+                return error
         with self._index_lock:
             del self._scan_offsets[segment]
         return None
@@ -125,8 +127,7 @@ class PayloadLog:
         """Follow the lengths up to the first damaged header, and search the bytes after it."""
         with self._get_path(segment).open("rb", buffering=0) as file:
             offset, file_size = self._scan_offsets[segment] + _HEADER_SIZE, os.fstat(file.fileno()).st_size
-            while offset <= file_size:
-                header = os.pread(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)
+            while len(header := os.pread(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)) == _HEADER_SIZE:
                 _, update_id, size = _FIELDS.unpack_from(header)
                 if header != _encode_header(update_id, size):
                     file.seek(start := offset - _HEADER_SIZE)
@@ -158,10 +159,14 @@ class PayloadLog:
 
     def retry_unreadable_records(self) -> None:
         """Must not run concurrently with itself or with `abandon_incomplete_scans`."""
-        for segment in list(self._scan_offsets):
-            self._resume_scan(segment)
+        self.resume_scans()
         for update_id in self._unreadable_ids.copy():
             self.read_envelope(update_id)
+
+    def resume_scans(self) -> None:
+        """The first part of `retry_unreadable_records`."""
+        for segment in list(self._scan_offsets):
+            self._resume_scan(segment)
 
     def abandon_incomplete_scans(self, required_ids: Iterable[str]) -> None:
         """Allow the deletion of their segments, unless one of `required_ids` is missing."""
@@ -234,16 +239,25 @@ class PayloadLog:
         with self._index_lock:
             return update_id not in self._locations and not self._scan_offsets
 
+    def has_incomplete_scans(self) -> bool:
+        with self._index_lock:
+            return bool(self._scan_offsets)
+
     def list_locations(self) -> dict[str, Location]:
         with self._index_lock:
             return dict(self._locations)
 
     def read_prefix(self, name: str, size: int) -> bytes:
-        """Return the first bytes of a record without verifying them, or b"" if they cannot be read."""
-        if (location := self.find_location(name)) is not None:
-            with contextlib.suppress(OSError), self._get_path(location.segment).open("rb", buffering=0) as file:
+        """Return the first bytes of a record without verifying them, or b"" if it is absent. Raise any read error."""
+        if (location := self.find_location(name)) is None:
+            return b""
+        try:
+            with self._get_path(location.segment).open("rb", buffering=0) as file:
                 return os.pread(file.fileno(), min(size, location.size), location.offset)
-        return b""
+        except OSError as error:
+            if not is_absence_proven(error):
+                raise
+            return b""
 
     def read_envelope(self, update_id: str) -> bytes | None:
         """A corrupt record is dropped from the index, so that repair sees it as missing."""

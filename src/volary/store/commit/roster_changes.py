@@ -14,6 +14,7 @@ from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalEr
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Member, Role, Roster, Signed, check_roster_fields
 from volary.store.blobs.directory import Blob
+from volary.store.commit.node_removal import check_node_removal
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.supervisor import EtcdSupervisor
@@ -42,8 +43,11 @@ class RosterChanges:
         self._supervisor = supervisor
         self._embedded_replica_id = embedded_replica_id
 
-    async def change_roster(self, signed: Signed) -> None:
-        """Return when the roster is replaced, and a replica that it revokes can be stopped."""
+    async def change_roster(self, signed: Signed, allows_update_loss: bool = False) -> None:
+        """Return when the roster is replaced, and a replica that it revokes can be stopped.
+
+        With `allows_update_loss`, it may revoke storage nodes that hold the last copy of a pending update.
+        """
         data = encode_object(signed)
         roster_hash = compute_hash(data)
         view = await self._ledger.refresh()
@@ -54,9 +58,9 @@ class RosterChanges:
             roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
             self._check_support(roster, signed)
             self._check_remaining_replicas(roster)
-            if view.roster.select_members(Role.STORAGE):
-                sliced_ids = self._blobs.directory.payloads.select_missing(view.pending)
-                self._blobs.storage.check_removal(roster.select_members(Role.STORAGE), sliced_ids)
+            node_ids = view.roster.select_members(Role.STORAGE).keys() - roster.select_members(Role.STORAGE).keys()
+            if node_ids and not allows_update_loss:
+                await check_node_removal(self._blobs, node_ids, list(view.pending), self._list_health())
             replicas = roster.select_members(Role.REPLICA)
             supervisor = None if replicas == view.roster.select_members(Role.REPLICA) else self._supervisor
             blob = Blob(BlobKind.CHAIN, roster_hash, memoryview(data))

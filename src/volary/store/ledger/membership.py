@@ -10,6 +10,7 @@ from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.placement import remove_fingerprints
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Member, Role, Signed, decode_roster
 from volary.store.ledger.roster_files import load_roster, save_roster
@@ -27,7 +28,7 @@ class Membership:
     def __init__(self, path: Path, initial_roster: Signed, verifier: Verifier) -> None:
         self._path = path
         self.listeners: list[Callable[[], None]] = []
-        self._denied_fingerprints = frozenset[str]()
+        self.denied_fingerprints = frozenset[str]()
         self._set_roster(load_roster(path, verifier) or encode_object(initial_roster))
         self._saved_data = self.data
         self._chain_id = initial_roster.chain_id
@@ -53,8 +54,9 @@ class Membership:
 
     def deny_certificates(self, fingerprints: frozenset[str]) -> None:
         """Treat these as unlisted, whatever the roster says."""
-        if fingerprints != self._denied_fingerprints:
-            self._denied_fingerprints = fingerprints
+        if fingerprints != self.denied_fingerprints:
+            self.denied_fingerprints = fingerprints
+            self._select_storage_nodes()
             for listener in self.listeners:
                 listener()
 
@@ -70,8 +72,16 @@ class Membership:
         self.hash = compute_hash(data)
         self.roster = decode_roster(data)
         self.replicas: dict[str, Member] = self.roster.select_members(Role.REPLICA)
-        self.storage_nodes: dict[str, Member] = self.roster.select_members(Role.STORAGE)
         self.quorum = Quorum.from_roster(self.roster)
+        self._select_storage_nodes()
+
+    def _select_storage_nodes(self) -> None:
+        nodes = self.roster.select_members(Role.STORAGE)
+        self.storage_nodes: dict[str, Member] = remove_fingerprints(nodes, self.denied_fingerprints)
+        self.denied_node_ids = frozenset(nodes.keys() - self.storage_nodes.keys())
+        self.denied_storage_fingerprints = tuple(
+            item for node in nodes.values() for item in node.fingerprints if item in self.denied_fingerprints
+        )
 
     @property
     def majority_size(self) -> int:
@@ -80,4 +90,4 @@ class Membership:
     def has_certificate(self, member_id: str, role: Role, fingerprint: str) -> bool:
         member = self.roster.members.get(member_id)
         is_listed = member is not None and member.role is role and fingerprint in member.fingerprints
-        return is_listed and fingerprint not in self._denied_fingerprints
+        return is_listed and fingerprint not in self.denied_fingerprints

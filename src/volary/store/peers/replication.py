@@ -228,7 +228,7 @@ class ReplicatedBlobs:
                         return data
                 missing_count += 1
         is_destroyed = missing_count > len(self._peers.list_peers())
-        if is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.is_absent(name)):
+        if is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.select_absent([name])):
             await self.check_absent(kind, name)
             raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
         if kind is BlobKind.UPDATE and missing_count >= self._membership.majority_size and self.storage.may_hold(name):

@@ -39,7 +39,7 @@ class InventoryChecker:
         self._payload_repair = payload_repair
         self._scrubber = scrubber
         self._segment_repair = segment_repair
-        self._complete_time = -math.inf
+        self._complete_time = self._inventory_time = -math.inf
         self._head_version = 0
         self._unfetched_ids: set[str] = set()
         self._had_unreadable_files = False
@@ -60,7 +60,8 @@ class InventoryChecker:
         unfetched_ids = await self._payload_repair.list_unfetched()
         # A write waits for a majority only, so the blobs that are new since the last inventory may still be in transit.
         was_complete = self.is_complete
-        last_version = self._head_version if was_complete else plan.head_version
+        has_recent_inventory = time.monotonic() - self._inventory_time < MAX_INVENTORY_AGE_SECONDS
+        last_version = self._head_version if has_recent_inventory else plan.head_version
         # Retention may have deleted the oldest ones meanwhile.
         current_plan = self._archive.get_plan()
         expired_version = current_plan.head_version - plan.config.update_versions
@@ -68,7 +69,7 @@ class InventoryChecker:
             version for version in model_versions if version <= last_version and current_plan.is_retained(version)
         )
         payload_count = sum(expired_version < version <= last_version for version in payload_versions.values())
-        payload_count += len(unfetched_ids & self._unfetched_ids if was_complete else unfetched_ids)
+        payload_count += len(unfetched_ids & self._unfetched_ids if has_recent_inventory else unfetched_ids)
         ranges = merge_ranges([*collect_ranges(versions), *self._segment_repair.list_missing_versions()])
         # A read error may have ended just after `model_versions` was listed.
         may_be_unreadable = bool(model_versions) and (has_unreadable_files or self._had_unreadable_files)
@@ -78,7 +79,8 @@ class InventoryChecker:
         )
         self._had_unreadable_files = has_unreadable_files
         self._head_version, self._unfetched_ids = plan.head_version, unfetched_ids
-        self._complete_time = -math.inf if ranges or payload_count or not was_clean else time.monotonic()
+        self._inventory_time = time.monotonic()
+        self._complete_time = -math.inf if ranges or payload_count or not was_clean else self._inventory_time
         if self.is_complete and not was_complete:
             logger.info("ready", extra={"version": plan.head_version})
         elif was_complete and not self.is_complete:

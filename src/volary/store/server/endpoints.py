@@ -93,6 +93,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             outcomes=replica.outcomes,
             witnesses=replica.witnesses,
+            storage=replica.storage,
         ),
         ObjectApi(
             ledger=replica.ledger,

@@ -329,6 +329,7 @@ class Replica:
             etcd_error=self.supervisor.wait_reason if self.supervisor else None,
             rule_version=RULE_VERSION,
             is_fetching_payloads=self.committer.is_fetching_payloads,
+            unreachable_storage_ids=tuple(sorted(self.storage.inventories.select_nodes("unreachable"))),
         )
 
     def list_replica_health(self) -> list[ReplicaHealth]:

@@ -20,6 +20,8 @@ class Holdings:
         """By node, and then by update ID."""
         self.change_times: dict[str, float] = {}
         """By update ID: when a node last reported it."""
+        self.truncated_ids: set[str] = set()
+        """The nodes that have reported more than `max_update_count` updates."""
         self._reporter_counts: Counter[str] = Counter()
         self._durable_ids: set[str] = set()
         """Some of the updates for which `is_durable` holds. Most scans skip them."""
@@ -33,8 +35,11 @@ class Holdings:
                 if node_masks.get(update_id, 0) & ~mask:
                     self._durable_ids.discard(update_id)
                 node_masks[update_id], self.change_times[update_id] = mask & self.full_mask, now
+            else:
+                self.truncated_ids.add(node_id)
 
     def remove_node(self, node_id: str) -> None:
+        self.truncated_ids.discard(node_id)
         for update_id in self.masks.pop(node_id, {}):
             self._durable_ids.discard(update_id)
             self._reporter_counts[update_id] -= 1

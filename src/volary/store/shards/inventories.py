@@ -36,6 +36,8 @@ class _Follower:
     state: str = "starting"
     free_disk_bytes: int | None = None
     is_gateway_stalled: bool = False
+    is_disk_failing: bool = False
+    has_unreadable_records: bool = False
     poll_time: float = -math.inf
     """When the last poll that has ended began."""
 
@@ -68,6 +70,11 @@ class Inventories:
     def select_nodes(self, *states: str) -> frozenset[str]:
         return frozenset(node_id for node_id in self._membership.storage_nodes if self._get_state(node_id) in states)
 
+    def select_incomplete_nodes(self) -> set[str]:
+        """Return the nodes that may hold more than the holdings show, although they have answered."""
+        unreadable_ids = {key for key, follower in self._followers.items() if follower.has_unreadable_records}
+        return unreadable_ids | self._holdings.truncated_ids
+
     def is_overdue(self, node_id: str) -> bool:
         """Return whether the node's heartbeat is late. That shows a failure seconds before it is `unreachable`."""
         return time.monotonic() - self._followers.get(node_id, _Follower()).poll_time > _OVERDUE_SECONDS
@@ -76,9 +83,13 @@ class Inventories:
         return self._followers[node_id].state if node_id in self._followers else "starting"
 
     def _get_reported_state(self, node_id: str) -> str:
-        """A stalled gateway changes no placement, since the node's main process holds the slices."""
-        state = self._get_state(node_id)
-        return "gateway_stalled" if state == "ready" and self._followers[node_id].is_gateway_stalled else state
+        """Read errors and a stalled gateway change no placement, since the node still stores and computes slices."""
+        state, follower = self._get_state(node_id), self._followers.get(node_id, _Follower())
+        if state == "disk_full" and follower.is_disk_failing:
+            return "disk_failing"
+        if state == "ready" and follower.has_unreadable_records:
+            return "read_errors"
+        return "gateway_stalled" if state == "ready" and follower.is_gateway_stalled else state
 
     def list_health(self) -> list[StorageNodeHealth]:
         return [
@@ -135,7 +146,8 @@ class Inventories:
             await asyncio.sleep(start_time + interval - time.monotonic())
 
     async def _poll_node(self, node_id: str, follower: _Follower) -> None:
-        query = InventoryQuery(follower.log_id, follower.cursor, follower.releases.copy())
+        denied_fingerprints = self._membership.denied_fingerprints
+        query = InventoryQuery(follower.log_id, follower.cursor, follower.releases.copy(), denied_fingerprints)
         changes = await self._calls.call_node(node_id, INVENTORY_PATH, query, InventoryChanges)
         del follower.releases[: len(query.releases)]
         if changes.log_id != follower.log_id:
@@ -145,3 +157,5 @@ class Inventories:
         follower.log_id, follower.cursor = changes.log_id, changes.cursor
         follower.state = "disk_full" if changes.is_disk_full else "ready"
         follower.free_disk_bytes, follower.is_gateway_stalled = changes.free_disk_bytes, changes.is_gateway_stalled
+        follower.is_disk_failing = changes.is_disk_failing
+        follower.has_unreadable_records = changes.has_unreadable_records

@@ -7,14 +7,14 @@ import random
 import ssl
 import time
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 
 from volary.codec.layout import Layout
 from volary.codec.slicing import get_slice_count
 from volary.concurrency import cancel_tasks, map_concurrently
 from volary.identity.roster import MAX_MEMBER_COUNT
 from volary.identity.signatures import Verifier
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import COPY_COUNT, assign_slices
 from volary.protocol.storage import COPIES_PATH, COPY_TIMEOUT_SECONDS, MAX_BATCH_SIZE, Bundle, CopyOrder
 from volary.store.ledger.membership import Membership
@@ -61,6 +61,15 @@ class StorageNodes:
         return self.inventories.select_nodes("ready", "disk_full")
 
     @property
+    def denied_ids(self) -> frozenset[str]:
+        """The roster lists these nodes, but a lost roster has revoked them. They are not called."""
+        return self._membership.denied_node_ids
+
+    @property
+    def denied_fingerprints(self) -> tuple[str, ...]:
+        return self._membership.denied_storage_fingerprints
+
+    @property
     def is_active(self) -> bool:
         """If not, the replicas copy the pending updates and compute the step alone."""
         return len(self.inventories.select_nodes("ready")) >= COPY_COUNT
@@ -87,37 +96,33 @@ class StorageNodes:
         return len(self._membership.storage_nodes) >= COPY_COUNT and self.holdings.is_corroborated(update_id)
 
     def may_hold(self, update_id: str) -> bool:
-        """Return whether the nodes have reported the update, or enough of them have yet to report to hold it alone."""
+        """Return whether the nodes have reported the update, or enough of them may hold it without having said so."""
         unreported_ids = self._membership.storage_nodes.keys() - self.holdings.masks.keys()
-        return len(unreported_ids) >= COPY_COUNT or self.holdings.is_corroborated(update_id)
+        unknown_ids = unreported_ids | self.inventories.select_incomplete_nodes()
+        return len(unknown_ids) >= COPY_COUNT or self.holdings.is_corroborated(update_id)
 
-    def check_removal(self, remaining_ids: Collection[str], update_ids: Collection[str]) -> None:
-        """Raise UnavailableError if only nodes outside `remaining_ids` can deliver a slice of one of `update_ids`.
-
-        Raise RefusalError for COPY_COUNT nodes, which may hold every copy of an update that arrives after this check.
-        """
-        node_ids, find_scarce_slices = self.reachable_ids, self.holdings.find_scarce_slices
-        if removed_ids := node_ids.difference(remaining_ids):
-            if len(removed_ids) >= COPY_COUNT:
-                message = f"the change revokes {len(removed_ids)} running storage nodes; revoke at most two at a time"
-                raise RefusalError(Reason.ROSTER_INVALID, message)
-            kept_ids = node_ids - removed_ids
-            if find_scarce_slices(update_ids, 1, kept_ids) != find_scarce_slices(update_ids, 1, node_ids):
-                raise UnavailableError(
-                    f"only {', '.join(sorted(removed_ids))} hold some slices of pending updates; revoke at most two "
-                    "storage nodes at a time, and wait until `volary status` reports no missing copies"
-                )
+    def select_dependent_updates(self, removed_ids: Set[str], update_ids: Collection[str]) -> list[str]:
+        """Return the updates with a slice that `removed_ids` may hold, and that no other reachable node has."""
+        masks = self.holdings.find_scarce_slices(update_ids, 1, self.reachable_ids - removed_ids)
+        if not removed_ids <= self.reachable_ids - self.inventories.select_incomplete_nodes():
+            return list(masks)
+        get_mask = self.holdings.get_mask
+        return [name for name, mask in masks.items() if any(mask & get_mask(key, name) for key in removed_ids)]
 
     async def refresh_unless_readable(self, update_ids: Collection[str]) -> None:
         """Another replica may have heard of an update's copies before this one."""
         if self._membership.storage_nodes and len(self.select_readable(update_ids)) < len(update_ids):
             await self.inventories.refresh()
 
-    async def is_absent(self, update_id: str) -> bool:
-        """Return whether every node has answered, and some slice of the update is on none."""
+    async def select_absent(self, update_ids: Collection[str]) -> set[str]:
+        """Return the updates with a slice that is on no node, if each node has just stated all that it holds."""
+        if self.denied_ids:
+            return set()
         if not self._membership.storage_nodes:
-            return True
-        return await self.inventories.refresh() and bool(self.holdings.find_scarce_slices([update_id], 1))
+            return set(update_ids)
+        if not await self.inventories.refresh() or self.inventories.select_incomplete_nodes():
+            return set()
+        return set(self.holdings.find_scarce_slices(update_ids, 1))
 
     async def fetch_envelope(self, update_id: str) -> bytes | None:
         """Assemble an update from its slices. Return None unless reachable nodes deliver all of them."""
