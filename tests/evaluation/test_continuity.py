@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tests.support.cluster import OBSERVER_ID, Cluster
 from tests.support.evaluation import Combiner, evaluate_next_version
 from volary.codec.layout import Layout
+from volary.evaluation.downloads import select_downloading_trainers
 from volary.evaluation.holdout import BATCH_ROW_COUNT, Holdout
 from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.probe import draw_substitutions
@@ -69,7 +70,7 @@ class Consortium:
     def __init__(self, directory):
         self.banks = [Bank(directory / str(index), index) for index in range(5)]
         self.state, self.rollbacks, self.version = EvaluationState(), {}, 400
-        self.values_by_version, self.download_count = {}, 0
+        self.values_by_version, self.reports, self.download_count = {}, {}, 0
 
     def evaluate_versions(self, values, count=1):
         for _ in range(count):
@@ -78,9 +79,12 @@ class Consortium:
             reports = {
                 f"bank{i}/trainer": bank.score_version(self.version, values) for i, bank in enumerate(self.banks)
             }
-            for bank in self.banks:
-                bank.reporter._receipt = self.state.create_receipt(self.rollbacks)
+            downloading_trainers = select_downloading_trainers(self.state, self.reports, {}, 1)
+            self.reports = reports
+            for trainer, bank in zip(reports, self.banks, strict=True):
+                bank.reporter._receipt = self.state.create_receipt(self.rollbacks, trainer in downloading_trainers)
                 bank.reporter.save_best_version()
+                bank.reporter.save_peak()
                 if (version := bank.reporter.find_missing_version()) is not None:
                     bank.reporter.add_best_version(version, self.values_by_version[version])
                     self.download_count += 1

@@ -98,6 +98,24 @@ def test_reference_lasts_through_an_alarm_until_a_reset():
     assert [model.measure_loss(version, "unseen", receipt) for version in (501, 502)] == [None, 0]
 
 
+@pytest.mark.parametrize("rollbacks", [((1000, 10),), ((500, 400), (1000, 10)), ((500, 6), (1000, 504))])
+def test_versions_that_a_rollback_undid_do_not_change_the_probe(rollbacks):
+    def measure_losses(offset, receipt):
+        model, triggers = ProbedModel(), [None] * 30 + ["unseen"] * 3
+        return [model.measure_loss(offset + age, trigger, receipt) for age, trigger in enumerate(triggers, 11)]
+
+    expected = measure_losses(0, NO_ALARM)
+    assert measure_losses(990, EvaluationReceipt(None, (), 1000, rollbacks=rollbacks)) == expected
+    assert 0.5 < expected[-1] < 1
+
+
+def test_version_of_a_rollback_is_not_probed_against_an_undone_reference():
+    model = ProbedModel()
+    model.measure_loss(200)
+    model.evaluator.restored_model = ModelVersion(210, model.values.copy())
+    assert model.measure_loss(210, "unseen") is None
+
+
 def test_numbers_that_a_restore_skipped_do_not_change_the_probe():
     def measure_losses(gap_size):
         model, triggers = ProbedModel(), [None] * 30 + ["unseen"] * 3

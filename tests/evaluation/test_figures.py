@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.evaluation import Combiner
 from volary.evaluation.combination import compute_trimmed_mean
+from volary.evaluation.downloads import select_downloading_trainers
 from volary.evaluation.rollbacks import add_surviving_candidate, apply_rollbacks
 from volary.evaluation.state import decode_state
 from volary.evaluation.tracking import MAX_UNCONFIRMED_FALL
@@ -30,7 +31,7 @@ class Consortium(Combiner):
             for index, (auprc, best_auprc, split) in enumerate(zip(*columns, strict=True)):
                 earlier = () if best_auprc is None else ((best.version, best_auprc),)
                 reports[f"bank{index}/trainer"] = EvaluationReport(version, version, 400, auprc, None, earlier, split)
-            status = self.apply_reports(reports)
+            status, self.reports = self.apply_reports(reports), reports
         return status
 
     def improve_versions(self, count):
@@ -46,7 +47,8 @@ def test_refresh_changes_no_earlier_figure_and_no_decision(old_auprc, new_auprc,
     status = consortium.evaluate_versions(new_auprc, new_auprc if has_pairs else None, 5)
     assert [item.auprc for item in status.versions] == [old_auprc] + [new_auprc] * 5
     assert (status.best.version, status.best.auprc, status.alarms) == (1, new_auprc if has_pairs else old_auprc, ())
-    assert consortium.state.create_receipt().needs_pairs != has_pairs
+    downloading_trainers = select_downloading_trainers(consortium.state, consortium.reports, {}, 1)
+    assert len(downloading_trainers) == (0 if has_pairs else BANK_COUNT)
 
 
 @parametrize_levels
@@ -81,7 +83,8 @@ def test_mean_of_the_honest_reports_is_within_the_margin_of_the_figure(bank_coun
         auprcs[:attacker_count] = rng.choice([0, 1, rng.random()])
         figure = Consortium(bank_count, max_attacker_count).evaluate_versions(auprcs).best
         assert abs(figure.auprc - auprcs[attacker_count:].mean()) <= figure.auprc_margin + 1e-4
-        assert figure.auprc_margin <= max_attacker_count / (bank_count - max_attacker_count) * np.ptp(auprcs) + 0.01
+        margin = (max_attacker_count * np.ptp(auprcs) + np.sqrt(bank_count / 400)) / (bank_count - max_attacker_count)
+        assert figure.auprc_margin <= margin + 0.01
 
 
 def test_claimed_fraud_count_does_not_move_the_figure():

@@ -41,7 +41,7 @@ def test_honest_noise_on_a_plateau_raises_no_alarm():
 def test_follow_selects_no_version_that_has_slowly_fallen_by_two_points():
     """The noise of 12 holdouts has an autocorrelation of 0.8."""
     falls = np.clip(0.0005 * (np.arange(250) - 10), 0, 0.025)
-    for seed in range(10):
+    for seed in range(20):
         combiner, rng = Combiner(1), np.random.default_rng(seed)
         fraud_counts, noise = np.ceil(rng.lognormal(4, 1.2, 12)), rng.normal(size=12)
         for version in range(1, len(falls)):

@@ -39,7 +39,7 @@ def describe_quality(status: Status) -> dict[str, str]:
     remark = f"; {_BEST_VERSION_RULE}" if best and best.auprc < versions[-1].auprc else ""
     return {
         "Holdout AUPRC": f"{figures}; the last {source}",
-        "Margin": f"false reports can move the last figure by {newest.auprc_margin:.2f}" if newest.auprc_margin else "",
+        "Margin": f"{newest.auprc_margin:.2f} for sampling noise and false reports" if newest.auprc_margin else "",
         "Holdouts": newest.describe_split(),
         "Change": change,
         "Best": f"version {best.version}, AUPRC {best.auprc:.3f}{remark}" if best else "",

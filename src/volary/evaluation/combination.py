@@ -9,6 +9,7 @@ A majority of the replicas must compute the same bits, so sorts are stable and n
 
 from collections.abc import Sequence
 from statistics import fmean
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,22 +28,38 @@ def compute_weights(fraud_counts: NDArray[np.float64], max_byzantine_count: int)
     return weights / float(weights.sum())
 
 
-def _compute_clipped_mean(values: NDArray[np.float64], weights: NDArray[np.float64], clipped_count: int) -> float:
+def _find_weighted_median(values: NDArray[np.float64], weights: NDArray[np.float64]) -> float:
     order = np.argsort(values, kind="stable")
-    median = values[order[np.searchsorted(weights[order].cumsum(), weights.sum() / 2)]]
+    return float(values[order[np.searchsorted(weights[order].cumsum(), weights.sum() / 2)]])
+
+
+def _compute_clipped_mean(values: NDArray[np.float64], weights: NDArray[np.float64], clipped_count: int) -> float:
+    median = _find_weighted_median(values, weights)
     deviations = weights * (values - median)
     limit = np.sort(np.abs(deviations))[-1 - min(clipped_count, (len(values) - 1) // 2)]
     return float(median + deviations.clip(-limit, limit).sum() / weights.sum())
 
 
+def _compute_winsorized_mean(
+    values: NDArray[np.float64], weights: NDArray[np.float64], low_count: int, high_count: int
+) -> float:
+    """Clip the `low_count` lowest and the `high_count` highest weighted deviations from the median to the next."""
+    median = _find_weighted_median(values, weights)
+    deviations = np.sort(weights * (values - median))
+    low, high = min(deviations[low_count], 0.0), max(deviations[-1 - high_count], 0.0)
+    return float(median + deviations.clip(low, high).sum() / weights.sum())
+
+
 class RobustMean:
     """The weighted median plus the weighted deviations from it, of which the 2f largest are clipped to the next."""
 
-    def __init__(self, values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> None:
+    def __init__(self, values: Sequence[float], fraud_counts: Sequence[float], max_byzantine_count: int) -> None:
         self._values, counts = np.array(values, np.float64), np.array(fraud_counts, np.float64)
         self._max_byzantine_count = max_byzantine_count
         self._weights = compute_weights(counts, max_byzantine_count)
         self.value = _compute_clipped_mean(self._values, self._weights, 2 * max_byzantine_count)
+        self.winsorized_value = _compute_winsorized_mean(self._values, self._weights, *[max_byzantine_count] * 2)
+        """Only f deviations of each sign are clipped, so a change at f + 1 trainers counts. It has the same bound."""
         self.effective_fraud_count = float(1 / (self._weights**2 / counts).sum())
         """The size of a single holdout with the same sampling error."""
 
@@ -53,6 +70,12 @@ class RobustMean:
     def compute_unclipped_lower_bound(self) -> float:
         """If most values are equal, clipping removes all others, which may be the only ones with a difficult fraud."""
         return float(np.sort(self._weights * self._values)[::-1][self._max_byzantine_count :].sum())
+
+    def compute_winsorized_bound(self, sign: Literal[-1, 1]) -> float:
+        """Return `winsorized_value` without the f reports that raise it most (`sign` 1) or lower it most (-1)."""
+        values = sign * self._values
+        kept = np.argsort(-self._weights * values, kind="stable")[self._max_byzantine_count :]
+        return sign * _compute_winsorized_mean(values[kept], self._weights[kept], self._max_byzantine_count, 0)
 
     def is_confirmed_below(self, threshold: float) -> bool:
         """Return whether the mean is below `threshold` without the f reports that contribute most to that."""
@@ -75,7 +98,7 @@ def compute_trimmed_mean(values: Sequence[float], max_byzantine_count: int) -> t
 
 
 def average_without_outliers(
-    values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int
+    values: Sequence[float], fraud_counts: Sequence[float], max_byzantine_count: int
 ) -> RobustMean:
     """Omit the f values that are farthest from the median for their claimed sampling error, and average the others.
 

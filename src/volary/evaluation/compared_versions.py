@@ -1,5 +1,6 @@
 """The earlier versions that a trainer scores beside the evaluated one: each that may be the best by then."""
 
+from volary.evaluation.peak import Peak, update_peak
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.evaluation import MAX_EARLIER_VERSION_COUNT, EvaluationReceipt
 
@@ -13,6 +14,7 @@ class ComparedVersions:
     def __init__(self) -> None:
         self.models: dict[int, ModelVersion] = {}
         """The best version, and those that the store had not yet evaluated at the last receipt."""
+        self.peak = Peak()
         self._holdout_id: int | None = None
         self._auprcs: dict[int, float] = {}
         """By version, on that holdout."""
@@ -23,11 +25,23 @@ class ComparedVersions:
     def add_auprc(self, version: int, auprc: float) -> None:
         self._auprcs[version] = auprc
 
+    def update_peak(self, receipt: EvaluationReceipt | None) -> float | None:
+        """Return the peak on the current holdout, or None without a figure of the best version."""
+        if (
+            receipt is None
+            or self._holdout_id is None
+            or (auprc := self._auprcs.get(receipt.best_version or 0)) is None
+        ):
+            return None
+        self.peak = update_peak(self.peak, receipt, self._holdout_id, auprc)
+        return self.peak.auprc
+
     def can_report(self, version: int) -> bool:
         return version in self.models or version in self._auprcs
 
     def select_versions(self, holdout_id: int, version: int, receipt: EvaluationReceipt | None) -> list[int]:
         """Return the versions for a report on `version`, and release those that can no longer become the best."""
+        self.update_peak(receipt)  # The holdout may change together with the best version.
         best_version, evaluated_version = (receipt.best_version, receipt.evaluated_version) if receipt else (None, 0)
         auprcs = sorted(self._auprcs.items()) if holdout_id == self._holdout_id else []
         kept_auprcs = [item for item in auprcs if item[0] == best_version] + auprcs[-_MAX_AUPRC_COUNT:]

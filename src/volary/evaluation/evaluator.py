@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 
 import numpy as np
+from msgspec import UNSET
 
 from volary.codec.layout import Layout
 from volary.evaluation.compared_versions import ComparedVersions
@@ -66,6 +67,7 @@ class Evaluator:
         self._load_version = load_version
         self._rng = rng
         self._defence = defence
+        self._rollbacks: tuple[tuple[int, int], ...] = ()
         self._clean_count = 0
         self._probe: HoldoutProbe | None = None
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
@@ -94,7 +96,7 @@ class Evaluator:
         suspended, self._suspended = self._suspended, None
         if self._scores is None or self._scores.holdout is not holdout:
             scorer = VersionScorer(self._load_version, holdout, is_timed=is_time_exhausted is not None)
-            self._scores, suspended = HoldoutScores(holdout, scorer), None
+            self._scores, suspended = HoldoutScores(holdout, scorer, self._rng), None
         if suspended is None or suspended[0] is not model:
             suspended = model, self._compute_report(self._scores, model, receipt)
         try:
@@ -113,16 +115,23 @@ class Evaluator:
     def _compute_report(
         self, scores: HoldoutScores, model: ModelVersion, receipt: EvaluationReceipt | None
     ) -> Resumable[EvaluationReport]:
-        holdout, references = scores.holdout, self._select_references(model, receipt) if receipt else []
-        is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
+        holdout = scores.holdout
         earlier_versions = self.compared.select_versions(holdout.id, model.version, receipt)
-        earlier_models = self.compared.list_unscored_models(earlier_versions)
+        for item in self.compared.list_unscored_models(earlier_versions):
+            yield from scores.compute_scores([item])
+            self.compared.add_auprc(item.version, (yield from scores.measure_auprc(item, is_newest=False))[0])
+        peak_auprc = self.compared.update_peak(receipt)
+        self._rollbacks = receipt.rollbacks if receipt else self._rollbacks
+        receipt = None if receipt is None or self._precedes_rollback(receipt) else receipt
+        references = self._select_references(model, receipt) if receipt else []
+        is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
         has_backdoor = receipt is not None and AlarmKind.BACKDOOR in receipt.alarms
         probed = [
             item for item in references if has_backdoor or self._get_age_ratio(item, model) <= _MAX_REFERENCE_RATIO
         ]
         models = (*probed[:1], model)
-        yield from scores.compute_scores([*earlier_models, *models])
+        yield from scores.compute_scores(models)
+        auprc, sampling_error = yield from scores.measure_auprc(model, is_newest=True)
         if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(holdout, self._rng)
             self._defence_probe.replace_holdout(holdout)
@@ -131,9 +140,7 @@ class Evaluator:
         self.references = references if receipt else self.references
         if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
-        for item in earlier_models:
-            self.compared.add_auprc(item.version, scores.compute_auprc(item))
-        self.compared.add_auprc(model.version, auprc := scores.compute_auprc(model))
+        self.compared.add_auprc(model.version, auprc)
         self.compared.add_model(model)
         return EvaluationReport(
             model.version,
@@ -143,7 +150,14 @@ class Evaluator:
             trigger_loss,
             self.compared.list_auprcs(earlier_versions),
             holdout.split,
+            peak_auprc or UNSET,
+            sampling_error or UNSET,
         )
+
+    def _precedes_rollback(self, receipt: EvaluationReceipt) -> bool:
+        """Such a receipt allows references that the rollback has undone."""
+        restored = self.restored_model
+        return restored is not None and restored.version > max(receipt.reset_version, receipt.evaluated_version)
 
     def drop_unreadable_versions(self) -> None:
         """Any of the earlier versions may be the unreadable one, so each call drops a further reference."""
@@ -192,8 +206,14 @@ class Evaluator:
         ]
 
     def _get_age(self, model: ModelVersion) -> int:
-        """Return the number of versions that have trained `model`."""
-        return count_versions(subtract_ranges([(1, model.version)], self.lost_versions))
+        """Return the number of versions that have trained `model`. Those that a rollback undid have not."""
+        ancestors, last_version = [], model.version
+        for rollback_version, restored_version in reversed(self._rollbacks):
+            if rollback_version <= last_version:
+                ancestors.append((rollback_version + 1, last_version))
+                last_version = restored_version
+        ranges = [(first, last) for first, last in [(1, last_version), *ancestors[::-1]] if first <= last]
+        return count_versions(subtract_ranges(ranges, self.lost_versions))
 
     def _get_age_ratio(self, reference: ModelVersion, model: ModelVersion) -> float:
         return self._get_age(model) / max(1, self._get_age(reference))

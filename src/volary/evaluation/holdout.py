@@ -1,8 +1,8 @@
 """A trainer's held-out records, and the function that scores them with the user's model."""
 
 import math
-from collections.abc import Callable
-from typing import Any, TypeAlias, get_args
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple, TypeAlias, get_args
 
 import numpy as np
 from blake3 import blake3
@@ -21,6 +21,14 @@ _ID_BYTE_COUNT = 6
 _MAX_SCORE = float(np.finfo(np.float32).max)
 NAN_SCORE = math.nextafter(-_MAX_SCORE, -math.inf)
 """Replaces NaN. It differs from the replacement of -inf, which a saturated but valid output can have."""
+
+
+class Population(NamedTuple):
+    """All legitimate held-out records, if those of a `Holdout` are a uniform sample of them."""
+
+    stream_features: Callable[[], Iterable[tuple[NDArray[Any], ...]]]
+    """Yields batches of matrices with the holdout's columns. It raises InputError if the records are unreadable."""
+    row_count: int
 
 
 class Holdout:
@@ -50,12 +58,14 @@ class Holdout:
         self.fraud_count = int(self.labels.sum())
         self.split: HoldoutSplit = split
         self.legitimate_weight = legitimate_weight
+        self.population: Population | None = None
         self.matrix: Matrix = np.concatenate(blocks, axis=1, dtype=np.float64)
         self.is_categorical = np.repeat([array.dtype.kind != "f" for array in arrays], widths)
         is_hashed = np.repeat([array.dtype == np.uint32 for array in arrays], widths)
         self.min_categories: Matrix = np.where(is_hashed, 0, self.matrix.min(axis=0, initial=math.inf))
         """By column: the lowest category that is known to be valid."""
-        self.id = int.from_bytes(blake3(self.matrix.tobytes() + self.labels.tobytes()).digest(_ID_BYTE_COUNT))
+        content = self.matrix.tobytes() + self.labels.tobytes() + np.float64(legitimate_weight).tobytes()
+        self.id = int.from_bytes(blake3(content).digest(_ID_BYTE_COUNT))
         self._max_values: Matrix = self.matrix.max(axis=0, initial=-math.inf)
         """By column. NaN if a value is missing."""
         self._score = score

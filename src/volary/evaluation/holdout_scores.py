@@ -5,11 +5,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.ranking import rank_scores
+from volary.evaluation.population import PopulationSampler, WeightedScores
+from volary.evaluation.ranking import estimate_auprc
 from volary.evaluation.scorer import Resumable, VersionScorer
 from volary.evaluation.versions import Matrix, ModelVersion
 
 _AUPRC_STEPS_PER_FRAUD = 16
+_ERROR_DIGIT_COUNT = 2
 
 
 def round_auprc(auprc: float, fraud_count: int) -> float:
@@ -21,10 +23,11 @@ def round_auprc(auprc: float, fraud_count: int) -> float:
 class HoldoutScores:
     """One holdout's scores under a few versions."""
 
-    def __init__(self, holdout: Holdout, scorer: VersionScorer) -> None:
+    def __init__(self, holdout: Holdout, scorer: VersionScorer, rng: np.random.Generator) -> None:
         self.holdout = holdout
         self.scorer = scorer
         self._scores: dict[int, Matrix] = {}
+        self._sampler = holdout.population and PopulationSampler(holdout.population, scorer, rng)
 
     def compute_scores(self, models: Sequence[ModelVersion]) -> Resumable[None]:
         """Forget all other versions."""
@@ -36,6 +39,17 @@ class HoldoutScores:
     def get_scores(self, model: ModelVersion) -> Matrix:
         return self._scores[model.version]
 
-    def compute_auprc(self, model: ModelVersion) -> float:
-        ranking = rank_scores(self.get_scores(model).astype(np.float32), self.holdout.labels)
-        return round_auprc(ranking.compute_auprc(self.holdout.legitimate_weight), self.holdout.fraud_count)
+    def measure_auprc(self, model: ModelVersion, is_newest: bool) -> Resumable[tuple[float, float]]:
+        """Return the rounded results of `estimate_auprc`. Call it after `compute_scores`."""
+        holdout, scores = self.holdout, self.get_scores(model)
+        uniform_scores, sample, fraud_share = scores[~holdout.labels], None, 1.0
+        if self._sampler is not None:
+            sample = yield from self._sampler.score_version(model, uniform_scores, is_newest)
+        if sample is not None and holdout.population is not None:
+            fraud_share = holdout.legitimate_weight * len(uniform_scores) / holdout.population.row_count
+        else:
+            sample = WeightedScores(uniform_scores, np.full(len(uniform_scores), holdout.legitimate_weight))
+        auprc, error = estimate_auprc(
+            scores[holdout.labels].astype(np.float32), sample.scores.astype(np.float32), sample.weights, fraud_share
+        )
+        return round_auprc(auprc, holdout.fraud_count), round(min(error, 1.0), _ERROR_DIGIT_COUNT)

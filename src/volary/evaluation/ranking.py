@@ -52,5 +52,25 @@ def rank_scores(scores: FloatArray, labels: NDArray[np.bool_]) -> Ranking:
     return Ranking(scores[labels], scores[~labels])
 
 
+def estimate_auprc(
+    fraud_scores: FloatArray, legitimate_scores: FloatArray, weights: NDArray[np.float64], fraud_share: float = 1.0
+) -> tuple[float, float]:
+    """Return the AUPRC, and the standard error that it has because the legitimate records are a sample.
+
+    Each legitimate score stands for its weight in records, and the frauds are `fraud_share` of all. No score is NaN.
+    The error is that of the delta method, plus the effect of one more sampled record above every fraud.
+    """
+    order, fraud_scores = np.argsort(legitimate_scores), np.sort(fraud_scores)
+    legitimate_scores, weights = legitimate_scores[order], weights[order]
+    true_positives = (len(fraud_scores) - np.searchsorted(fraud_scores, fraud_scores)) / fraud_share
+    weights_above = np.append(weights[::-1].cumsum()[::-1], 0)
+    positives = true_positives + weights_above[np.searchsorted(legitimate_scores, fraud_scores)]
+    auprc = float(np.mean(true_positives / positives))
+    gradients = np.append(0, (true_positives / positives**2).cumsum()) / len(fraud_scores)
+    effects = gradients[np.searchsorted(fraud_scores, legitimate_scores, side="right")]
+    unseen_effect = auprc - np.mean(true_positives / (positives + max(0, weights[-1] - 1)))
+    return auprc, math.sqrt((weights * np.maximum(0, weights - 1) * effects**2).sum() + unseen_effect**2)
+
+
 def compute_auprc(scores: FloatArray, labels: NDArray[np.bool_]) -> float:
     return rank_scores(scores, labels).compute_auprc()

@@ -25,6 +25,8 @@ class VersionScorer:
         """Without `is_timed` the batches have a constant size, so the scores are reproducible."""
         self.loaded_model: ModelVersion | None = None
         """Set it to None when the parameters have changed."""
+        self.total_seconds = 0.0
+        """Spent in the score function."""
         self._load_version = load_version
         self._holdout = holdout
         self._is_timed = is_timed
@@ -49,8 +51,9 @@ class VersionScorer:
     def _score_batch(self, batch: Matrix) -> Matrix:
         start_time = time.monotonic()
         scores = self._holdout.score_rows(batch)
+        self.total_seconds += (seconds := time.monotonic() - start_time)
         if self._is_timed:
-            self._resize_batches(len(batch), time.monotonic() - start_time)
+            self._resize_batches(len(batch), seconds)
         return scores
 
     def _resize_batches(self, row_count: int, seconds: float) -> None:

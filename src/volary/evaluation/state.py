@@ -1,6 +1,6 @@
 """The evaluation's value in the ledger, and what the store publishes from it. Every field has a bounded size."""
 
-from collections.abc import Collection
+from collections.abc import Mapping
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 from volary.protocol.encoding import decode_object
 from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationReceipt, EvaluationStatus, VersionQuality
 
-_STABLE_EVALUATION_COUNT = 8
+_RECEIPT_ROLLBACK_COUNT = 32
 
 
 class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,28 +34,20 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
         has_few_frauds = any(item.has_few_frauds for item in self.versions[-1:] + self.candidates[-1:])
         return EvaluationStatus(self.versions, best, self.alarms, self.recent_times, has_few_frauds)
 
-    def create_receipt(self, rollback_versions: Collection[int] = ()) -> EvaluationReceipt:
+    def create_receipt(self, rollbacks: Mapping[int, int] = {}, needs_pairs: bool = False) -> EvaluationReceipt:
+        """`rollbacks` maps each rollback's own version to the version that it restores."""
         status = self.get_status()
         start_versions = {alarm.kind: alarm.version for alarm in status.active_alarms}
         backdoor_version = start_versions.get(AlarmKind.BACKDOOR)
         return EvaluationReceipt(
             best_version=status.best.version if status.best else None,
             alarms=tuple(start_versions),
-            reset_version=max([self.reset_version, *rollback_versions]),
+            reset_version=max([self.reset_version, *rollbacks]),
             max_reference_version=None if backdoor_version is None else backdoor_version - 1,
             evaluated_version=self.version,
-            needs_pairs=self._needs_pairs(),
+            needs_pairs=needs_pairs,
+            rollbacks=tuple(sorted(rollbacks.items())[-_RECEIPT_ROLLBACK_COUNT:]),
         )
-
-    def _needs_pairs(self) -> bool:
-        """Downloads are costly, so a mere minority of pairs calls for them only once the best version stays."""
-        if not self.candidates:
-            return False
-        later = [item for item in self.versions if item.version > self.candidates[-1].version]
-        if not later:
-            return False
-        is_minority = 2 * later[-1].pair_count <= later[-1].reporter_count
-        return later[-1].change is None or (is_minority and len(later) >= _STABLE_EVALUATION_COUNT)
 
 
 class _StoredState(EvaluationState, frozen=True, kw_only=True):

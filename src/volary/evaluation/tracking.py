@@ -1,12 +1,15 @@
 """Turns the reports on one version into its figure, the best version and the alarms.
 
 Invariants:
-- A figure is a mean of AUPRCs that were measured on the version that it names. The honest reports' mean is
-  within its margin.
+- A figure is a mean of AUPRCs that were measured on the version that it names. Its margin covers f false reports
+  and the sampling error of the honest ones.
 - The best version and the regression alarm depend only on pairs: one trainer's AUPRC on this version and on the best
   version, on the same holdout. Without a quorum of pairs neither changes, so new holdouts cannot affect them.
-- A regression is a fall from the recent versions' level. That level is at most MAX_DRIFT below the best version, and
-  does not move while a regression is suspected.
+- A version that lacks the reports of more than f recent reporters is not the best, and its mean decides no alarm. So
+  trainers that score slowly count, and hold the best version.
+- A version that harms more than f trainers, measured from each one's peak, is a regression whatever the others gain.
+- Any other regression is a fall from the recent versions' level. That level is at most MAX_DRIFT below the best
+  version, and does not move while a regression is suspected.
 - The state holds nothing about a trainer, so its size does not depend on the roster.
 
 journal/federated-evaluation.md has the measurements behind the constants.
@@ -21,7 +24,7 @@ from msgspec.structs import replace
 
 from volary.evaluation.combination import RobustMean, average_without_outliers, compute_trimmed_mean
 from volary.evaluation.state import EvaluationState
-from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationReport, VersionQuality
+from volary.protocol.evaluation import ERROR_PER_FRAUD, Alarm, AlarmKind, EvaluationReport, VersionQuality
 from volary.protocol.roster import get_bank
 
 MIN_BANK_COUNT = 3
@@ -37,6 +40,8 @@ ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
 MAX_UNCONFIRMED_FALL = 0.005
 """Without the f most favourable reports, successive best versions may lose this much in all."""
+RECENT_EVALUATION_COUNT = 16
+"""A trainer that has reported within this many evaluations is expected to report again."""
 
 _SAMPLING_MARGIN = 0.45
 """Divided by the square root of a fraud count: nearly three standard errors of a change of AUPRC."""
@@ -44,8 +49,10 @@ _CONFIRMED_FALL_SHARE = 0.25
 """Of the alarm's threshold. This much of the fall must remain without the f least favourable reports."""
 _DRIFT_RATE = 1 / 8
 """Of the moving average, per evaluation."""
-_MIN_LOCAL_FALL = 0.1
-_LOCAL_SAMPLING_MARGIN = 1.0
+_LOCAL_FLUCTUATION = 0.018
+_LOCAL_SAMPLING_FLUCTUATION = 0.37
+"""Divided by the square root of a fraud count. The sum of both is the scale of an honest fall from a trainer's peak."""
+_MARGIN_ERROR_COUNT = 2
 _PROBATION_COUNT = 8
 """A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
 _MAX_PROBATION_COUNT = 2 * _PROBATION_COUNT
@@ -61,16 +68,23 @@ class _Change(msgspec.Struct, frozen=True):
     value: float
     confirmed_value: float
     """Without the f most favourable reports, so that attackers cannot raise it."""
-    is_regression: bool
+    is_gain: bool
+    has_mean_fallen: bool
+    has_local_falls: bool
+    """At more than f trainers."""
 
 
 def has_quorum(trainers: Collection[str], max_byzantine_count: int) -> bool:
     return len(trainers) > 2 * max_byzantine_count and len(set(map(get_bank, trainers))) >= MIN_BANK_COUNT
 
 
-def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
-    """Return whether one holdout's AUPRC has fallen by far more than its sampling error."""
-    return baseline_auprc - report.auprc > _MIN_LOCAL_FALL + _LOCAL_SAMPLING_MARGIN / math.sqrt(report.fraud_count)
+def has_local_fall(report: EvaluationReport, baseline_auprc: float, trainer_count: int) -> bool:
+    """Return whether one holdout's AUPRC has fallen by more than the largest of `trainer_count` fluctuations.
+
+    f false reports need only one honest fall to be more than f.
+    """
+    fluctuation = _LOCAL_FLUCTUATION + _LOCAL_SAMPLING_FLUCTUATION / math.sqrt(report.effective_fraud_count)
+    return baseline_auprc - report.auprc > round(math.sqrt(2 * math.log(trainer_count)), 2) * fluctuation
 
 
 def apply_reports(
@@ -85,25 +99,34 @@ def apply_reports(
     state = replace(state, version=quality.version)
     state = _track_triggers(state, reports.values(), max_byzantine_count, time)
     best_reports = _select_reports(reports, state.candidates[-1].version) if state.candidates else {}
-    is_regression: bool | None = None
     unconfirmed_fall = math.inf
     if not state.candidates:
-        is_regression, unconfirmed_fall = False, 0.0
-    elif has_quorum(best_reports, max_byzantine_count):
+        state, unconfirmed_fall = _update_alarm(state, AlarmKind.REGRESSION, False, time), 0.0
+    elif not has_quorum(best_reports, max_byzantine_count):
+        state = _update_alarm(state, AlarmKind.REGRESSION, None, time)
+    else:
         pairs = [(reports[key], item.auprc) for key, item in best_reports.items()]
         change = _measure_change(pairs, max_byzantine_count, state.drift)
         best = _measure_quality(best_reports.values(), max_byzantine_count, time)
         quality = replace(quality, baseline_version=best.version, change=change.value, pair_count=len(best_reports))
-        state, is_regression = replace(state, candidates=(*state.candidates[:-1], best)), change.is_regression
-        if not is_regression and not state.suspect_counts.get(AlarmKind.REGRESSION):
-            drift = state.drift + _DRIFT_RATE * (-change.value - state.drift)
-            state = replace(state, drift=min(max(drift, 0.0), MAX_DRIFT))
-        if change.value > 0 or change.confirmed_value > 0:
-            unconfirmed_fall = max(0.0, state.unconfirmed_fall - change.confirmed_value)
-    state = _update_alarm(state, AlarmKind.REGRESSION, is_regression, time)
+        recent_count = max((item.reporter_count for item in state.versions[-RECENT_EVALUATION_COUNT:]), default=0)
+        if len(reports) >= recent_count - max_byzantine_count:
+            state = _track_regression(replace(state, candidates=(*state.candidates[:-1], best)), change, time)
+            if change.is_gain:
+                unconfirmed_fall = max(0.0, state.unconfirmed_fall - change.confirmed_value)
+        elif change.has_local_falls:
+            state = _update_alarm(state, AlarmKind.REGRESSION, True, time)
     if unconfirmed_fall < MAX_UNCONFIRMED_FALL and is_retained and not any(state.suspect_counts.values()):
         state = replace(state, candidates=(*state.candidates, quality), unconfirmed_fall=unconfirmed_fall, drift=0.0)
     return _prune_candidates(_append_figure(state, quality))
+
+
+def _track_regression(state: EvaluationState, change: _Change, time: float) -> EvaluationState:
+    is_regression = change.has_mean_fallen or change.has_local_falls
+    if not is_regression and not state.suspect_counts.get(AlarmKind.REGRESSION):
+        drift = state.drift + _DRIFT_RATE * (-change.value - state.drift)
+        state = replace(state, drift=min(max(drift, 0.0), MAX_DRIFT))
+    return _update_alarm(state, AlarmKind.REGRESSION, is_regression, time)
 
 
 def _select_reports(reports: Mapping[str, EvaluationReport], version: int) -> dict[str, EvaluationReport]:
@@ -118,6 +141,8 @@ def _select_reports(reports: Mapping[str, EvaluationReport], version: int) -> di
 def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count: int, time: float) -> VersionQuality:
     fraud_counts = [report.fraud_count for report in reports]
     auprc, margin = compute_trimmed_mean([report.auprc for report in reports], max_byzantine_count)
+    error = ERROR_PER_FRAUD * math.sqrt(math.fsum(1 / report.effective_fraud_count for report in reports))
+    margin += _MARGIN_ERROR_COUNT * error / (len(reports) - max_byzantine_count)
     max_count = sorted(fraud_counts, reverse=True)[max_byzantine_count]
     splits = {report.split for report in reports}
     return VersionQuality(
@@ -128,31 +153,42 @@ def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count:
         split=splits.pop() if len(splits) == 1 else "mixed",
         time_split_count=sum(report.split == "time" for report in reports),
         has_few_frauds=sum(min(count, max_count) for count in fraud_counts) < MIN_FRAUD_COUNT,
-        auprc_margin=math.ceil(round(100 * margin, 6)) / 100,
+        auprc_margin=min(math.ceil(round(100 * margin, 6)) / 100, 1.0),
     )
 
 
 def _measure_change(
     pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int, drift: float
 ) -> _Change:
-    """Attackers bias the mean without outliers less. Without any, the outliers may be the only banks that changed.
+    """The change is the winsorized mean, which counts any f + 1 trainers. Attackers bias the two other means less.
 
-    A regression is a fall of either mean, or of more than f trainers by so much that the means would clip it.
+    So a gain also needs one of those, and a fall of any mean counts unless more than f trainers' gains make up for it.
     """
     changes = [report.auprc - baseline_auprc for report, baseline_auprc in pairs]
-    arguments = changes, [report.fraud_count for report, _ in pairs], max_byzantine_count
+    arguments = changes, [report.effective_fraud_count for report, _ in pairs], max_byzantine_count
     inlier_mean, mean = average_without_outliers(*arguments), RobustMean(*arguments)
-    has_local_falls = sum(has_local_fall(*pair) for pair in pairs) > max_byzantine_count
-    return _Change(
-        round(inlier_mean.value, 4),
-        max(inlier_mean.compute_lower_bound(), mean.compute_lower_bound(), mean.compute_unclipped_lower_bound()),
-        _has_mean_fallen(inlier_mean, drift) or _has_mean_fallen(mean, drift) or has_local_falls,
+    value = round(mean.winsorized_value, 4)
+    confirmed = max(inlier_mean.compute_lower_bound(), mean.compute_lower_bound(), mean.compute_unclipped_lower_bound())
+    has_mean_fallen = mean.compute_winsorized_bound(1) < -drift and (
+        _has_mean_fallen(inlier_mean, drift) or _has_mean_fallen(mean, drift) or _has_minority_fallen(mean, drift)
     )
+    fall_count = sum(has_local_fall(report, max(auprc, report.peak_auprc or 0), len(pairs)) for report, auprc in pairs)
+    is_gain = value > 0 and max(inlier_mean.value, confirmed) > 0
+    return _Change(value, confirmed, is_gain, has_mean_fallen, fall_count > max_byzantine_count)
+
+
+def _compute_min_fall(change: RobustMean) -> float:
+    return max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
 
 
 def _has_mean_fallen(change: RobustMean, drift: float) -> bool:
-    min_fall = max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
+    min_fall = _compute_min_fall(change)
     return change.value <= -drift - min_fall and change.is_confirmed_below(-drift - _CONFIRMED_FALL_SHARE * min_fall)
+
+
+def _has_minority_fallen(change: RobustMean, drift: float) -> bool:
+    """Return whether the mean has fallen even without the f least favourable reports, so that f cannot fake it."""
+    return change.compute_winsorized_bound(-1) <= -drift - _compute_min_fall(change)
 
 
 def _append_figure(state: EvaluationState, quality: VersionQuality) -> EvaluationState:

@@ -4,6 +4,7 @@ from enum import StrEnum
 from typing import Annotated, Literal, TypeAlias
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from volary.protocol.encoding import Count, PositiveCount
 
@@ -12,6 +13,8 @@ HoldoutSplit: TypeAlias = Literal["time", "random"]
 """`time`: the held-out records are later than the training records."""
 
 MAX_EARLIER_VERSION_COUNT = 3
+ERROR_PER_FRAUD = 0.5
+"""Divided by the square root of a fraud count: the largest standard error of an AUPRC."""
 MAX_CANDIDATE_FALL = 0.01
 """Of AUPRC. `volary follow` deploys only versions whose fall from the best version is smaller."""
 
@@ -36,6 +39,16 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     ] = ()
     """The best version and those that may have replaced it, each with its AUPRC on this holdout."""
     split: HoldoutSplit = "random"
+    peak_auprc: Share | UnsetType = UNSET
+    """The highest AUPRC of any best version since the last rollback or reset, carried over to this holdout."""
+    sampling_error: Share | UnsetType = UNSET
+    """The standard error that `auprc` has because the legitimate records are a sample."""
+
+    @property
+    def effective_fraud_count(self) -> float:
+        """The fraud count at which an AUPRC on all legitimate records has the same standard error."""
+        error_ratio = (self.sampling_error or 0.0) / ERROR_PER_FRAUD
+        return self.fraud_count / (1 + self.fraud_count * error_ratio * error_ratio)
 
 
 class EvaluationReset(msgspec.Struct, frozen=True, tag=True):
@@ -56,7 +69,9 @@ class EvaluationReceipt(msgspec.Struct, frozen=True):
     evaluated_version: int = 0
     """No version up to this one can still become the best."""
     needs_pairs: bool = False
-    """Too few reports include the best version, so a trainer that lacks it downloads it."""
+    """The comparison needs this trainer's figure on the best version, so it downloads that if it lacks it."""
+    rollbacks: tuple[tuple[int, int], ...] = ()
+    """The last ones, oldest first: each one's own version and the version that it restores."""
 
 
 class VersionQuality(msgspec.Struct, frozen=True):
@@ -77,7 +92,7 @@ class VersionQuality(msgspec.Struct, frozen=True):
     """From `baseline_version`, on the same holdouts."""
     pair_count: int = 0
     auprc_margin: float | None = None
-    """The honest reports' mean is at most this far from `auprc`, if up to f are false. Release 0.7.0 stored none."""
+    """The largest effect of f false reports on `auprc`, plus two standard errors. Release 0.7.0 stored none."""
 
     def describe_split(self) -> str:
         if self.split == "mixed":

@@ -23,12 +23,14 @@ from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator, is_evaluation_due
 from volary.evaluation.holdout import Holdout
+from volary.evaluation.peak import Peak
 from volary.evaluation.tracking import has_local_fall
 from volary.evaluation.versions import ModelVersion
-from volary.files import write_file_atomically
+from volary.files import read_checksummed_file, write_checksummed_file, write_file_atomically
 from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
 from volary.protocol.version_ranges import VersionRanges
@@ -44,6 +46,7 @@ logger = logging.getLogger(__name__)
 
 STATUS_FILE_NAME = "holdout.json"
 BEST_DIRECTORY_NAME = "best.1"
+PEAK_FILE_NAME = "holdout-peak.1"
 MAX_SCORING_SECONDS = 5.0
 """Per call of the SDK. All trainers score the same version, so a longer call would stop the commits.
 
@@ -52,6 +55,8 @@ An unfinished evaluation then pauses for at least as long, since a loop may need
 
 _SEAL_TIME_COUNT = 64
 _DURATION_COUNT = 4
+_LOGGED_FALL_COUNT = 100
+"""The log reports a fall that is larger than this many fluctuations are likely to be."""
 
 
 class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -92,6 +97,7 @@ class HoldoutReporter:
         self._downloaded_models: deque[ModelVersion] = deque(maxlen=1)
         self._best_files: ReferenceFiles | None = None
         self._saved_best_version: int | None = None
+        self._saved_peak = Peak()
         self._reports: deque[EvaluationReport] = deque(maxlen=4)
 
     def select_version(self, manifests: Sequence[Manifest]) -> int | None:
@@ -222,6 +228,7 @@ class HoldoutReporter:
             shared.notify_change()
             await asyncio.to_thread(self._publish_status, report)
             await asyncio.to_thread(self.save_best_version)
+            await asyncio.to_thread(self.save_peak)
 
     async def _download_best_versions(self, shared: SharedState, relay: Relay | None) -> None:
         """Each receipt allows one attempt. Reports continue meanwhile."""
@@ -274,6 +281,14 @@ class HoldoutReporter:
             except (OSError, IntegrityError) as error:
                 logger.warning("cannot save the best version, %d: %s", version, error)
 
+    def save_peak(self) -> None:
+        if self._evaluator is not None and (peak := self._evaluator.compared.peak) != self._saved_peak:
+            try:
+                write_checksummed_file(self._config.state_directory / PEAK_FILE_NAME, encode_object(peak))
+                self._saved_peak = peak
+            except OSError as error:
+                logger.warning("cannot write %s: %s", PEAK_FILE_NAME, error)
+
     async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
         signed = self._signer.sign(report, shared.client.verifier.chain_id)
         return await shared.client.send_evaluation_report(signed)
@@ -291,7 +306,7 @@ class HoldoutReporter:
             or peak.auprc <= report.auprc
         ):
             self._peak_report = report
-        elif has_local_fall(report, peak.auprc):
+        elif has_local_fall(report, peak.auprc, _LOGGED_FALL_COUNT):
             message = "local holdout regression: AUPRC fell from %.2f at version %d to %.2f at version %d"
             logger.warning(message, peak.auprc, peak.version, report.auprc, report.version)
 
@@ -302,6 +317,8 @@ class HoldoutReporter:
         self._best_files = ReferenceFiles(self._config.state_directory, layout, BEST_DIRECTORY_NAME)
         for model in self._best_files.open_references():
             evaluator.compared.add_model(model)
+        if data := read_checksummed_file(self._config.state_directory / PEAK_FILE_NAME):
+            evaluator.compared.peak = self._saved_peak = decode_object(data, Peak)
         return evaluator
 
     def _publish_status(self, report: EvaluationReport) -> None:

@@ -12,7 +12,7 @@ from typing import Any, Literal, Self, cast
 from numpy.typing import ArrayLike, NDArray
 
 from volary.evaluation.defence import TriggerDefence
-from volary.evaluation.holdout import CHECKED_ROW_COUNT, Holdout, ScoreFunction
+from volary.evaluation.holdout import CHECKED_ROW_COUNT, Holdout, Population, ScoreFunction
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.privacy.budget import Claim
@@ -185,6 +185,11 @@ class Trainer(BaseTrainer):
         if self.defence.column_count != holdout.matrix.shape[1]:
             self.defence.replace_triggers(())
         self.defence.column_count = holdout.matrix.shape[1]
+
+    def _set_holdout_population(self, population: Population | None) -> None:
+        """For `volary train`, directly after `set_holdout`."""
+        if self._reporter.holdout is not None:
+            self._reporter.holdout.population = population
 
     def set_data_problem(self, problem: Literal["refresh_failed", "no_records"] | None) -> None:
         """Show `problem` in the store's health, until a call with None. Any thread may call it."""

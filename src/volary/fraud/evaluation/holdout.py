@@ -1,15 +1,17 @@
 """Presents encoded records to the SDK as a holdout."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray
-from volary.evaluation.holdout import ScoreFunction
+from volary.evaluation.holdout import Population, ScoreFunction
 from volary.fraud.input.dataset import NO_PATTERN, Dataset
 from volary.fraud.input.sampling import Sample
+
+_BATCH_ROW_COUNT = 32_768
 
 
 def describe_holdout(
@@ -26,3 +28,17 @@ def describe_holdout(
         return compute_scores(Dataset(numeric, categorical, labels, patterns))
 
     return (records.numeric, records.categorical), records.labels, score_arrays, fraud_share / legitimate_share
+
+
+def describe_population(sample: Sample, stream_holdout: Callable[[], Iterator[Dataset]]) -> Population | None:
+    """Return None if `sample` has every legitimate record that `stream_holdout` yields."""
+
+    def stream_features() -> Iterator[tuple[NDArray[Any], ...]]:
+        for records in stream_holdout():
+            rows = np.flatnonzero(~records.labels)
+            for start in range(0, len(rows), _BATCH_ROW_COUNT):
+                batch = records.select_rows(rows[start : start + _BATCH_ROW_COUNT])
+                yield batch.numeric, batch.categorical
+
+    is_complete = sample.holdout_legitimate_count <= np.count_nonzero(~sample.holdout.labels)
+    return None if is_complete else Population(stream_features, sample.holdout_legitimate_count)

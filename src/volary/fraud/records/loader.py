@@ -6,7 +6,7 @@ import shutil
 import tempfile
 import threading
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import date, timedelta
@@ -84,6 +84,8 @@ class LocalRecords(Sample):
     """Records that neither train nor are held out: their labels are unknown or not final, or they are reserved."""
     errors: tuple[str, ...]
     """One for each file that is left out."""
+    stream_holdout: Callable[[], Iterator[Dataset]]
+    """Yields every held-out record, of which `holdout` may be a sample. Raises InputError if a file is replaced."""
 
     def describe_records(self) -> dict[str, object]:
         """Return the fields of a log record."""
@@ -202,7 +204,7 @@ class LocalData:
         state = plan_state(self._settings, self.state, self._schema, timeline, lambda: map(Part.read_keys, parts))
         split, sampler = state.create_split(self._schema), HoldoutSampler()
         split = replace(split, pending_shares=timeline.plan_pending_shares(split.mature_end) if timeline else None)
-        training_parts, reserved_parts = [], []
+        training_parts, reserved_parts, held_out_parts = [], [], []
         latest_time, record_count, final_counts = state.latest_time, 0, np.zeros(len(Label), np.int64)
         for part in parts:
             self._check_stop()
@@ -213,6 +215,7 @@ class LocalData:
                 TrainingPart(part, [int(np.count_nonzero(roles.is_training[rows])) for rows in ranges])
             )
             reserved_parts.append(keys.fingerprints[roles.is_reserved])
+            held_out_parts += [part] if roles.is_held_out.any() else []
             is_fraud = keys.labels == np.uint8(Label.FRAUD)
             sampler.add_records(keys.fingerprints, is_fraud, np.flatnonzero(roles.is_held_out), record_count)
             final_counts += [np.count_nonzero(keys.times[rows] < split.mature_end) for rows in ranges]
@@ -231,9 +234,12 @@ class LocalData:
         training_count = source.legitimate_count + source.fraud_count
         waiting_count = record_count - training_count - sum(sampler.counts)
         legitimate_count, fraud_count = sampler.counts
-        return LocalRecords(
-            training, holdout, training_count, legitimate_count, fraud_count, source, state, waiting_count, errors
-        )
+
+        def stream_holdout() -> Iterator[Dataset]:
+            return (self._read_held_out(part, split) for part in held_out_parts)
+
+        counts = training_count, legitimate_count, fraud_count
+        return LocalRecords(training, holdout, *counts, source, state, waiting_count, errors, stream_holdout)
 
     def _check_source(self, source: RecordSource, parts: Sequence[Part], state: SplitState, holdout_count: int) -> None:
         legitimate_count, unknown_count = (

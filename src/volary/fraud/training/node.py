@@ -14,7 +14,7 @@ import numpy as np
 from volary.client.download import fetch_genesis
 from volary.client.lineage import fetch_first_rule_version
 from volary.client.store_client import StoreClient
-from volary.fraud.evaluation.holdout import describe_holdout
+from volary.fraud.evaluation.holdout import describe_holdout, describe_population
 from volary.fraud.input.dataset import allocate_dataset
 from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
@@ -72,6 +72,7 @@ def set_holdout(trainer: Trainer, model: FraudModel, records: LocalRecords | Non
     no_records = allocate_dataset(model.specification.schema, 0)
     arguments = describe_holdout(records or Sample(no_records, no_records, 0, 0, 0), model.compute_scores)
     trainer.set_holdout(*arguments, split="time" if records and records.state.is_later_than_training else "random")
+    trainer._set_holdout_population(describe_population(records, records.stream_holdout) if records else None)
 
 
 def stop_at_version(final_version: int | None, stop: threading.Event, event: events.Event) -> None:

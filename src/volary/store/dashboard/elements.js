@@ -114,7 +114,7 @@ export function renderQuality(id, { versions: figures, best, alarms, has_few_fra
     createElement("div", { className: "points" }, createTick(minimum, "0"), createTick(maximum, "100%"), ...points),
     createCaption(`version ${first.version}`, `version ${last.version}`),
     createCaption(describeSplit(last), describeChange(last)),
-    last.auprc_margin ? createCaption(`False reports can move the newest figure by ${formatNumber(last.auprc_margin, 2)}`) : "",
+    last.auprc_margin ? createCaption(`Sampling noise and false reports can move the newest figure by ${formatNumber(last.auprc_margin, 2)}`) : "",
     best && best.auprc < last.auprc ? createCaption(BEST_VERSION_RULE) : "",
   );
 }

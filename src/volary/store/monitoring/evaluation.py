@@ -18,6 +18,7 @@ from typing import Annotated, NamedTuple, TypeAlias
 import msgspec
 
 from volary.concurrency import RETRYABLE_ERRORS, cancel_tasks
+from volary.evaluation.downloads import select_downloading_trainers
 from volary.evaluation.pairing import pair_reports
 from volary.evaluation.rollbacks import add_surviving_candidate
 from volary.evaluation.state import EvaluationState
@@ -110,6 +111,9 @@ class Evaluations:
         """By peer and roster hash, since a report of an unlisted trainer is skipped."""
         self._quorum_times: dict[int, float] = {}
         self._due_versions: dict[int, _DueVersion] = {}
+        self._downloading_trainers: frozenset[str] = frozenset()
+        self._missing_version: int | None = None
+        """The best version for which `_downloading_trainers` were selected."""
         self._checks: dict[str, tuple[EvaluationStatement, asyncio.Task[Verdict]]] = {}
         """By proposer."""
 
@@ -118,7 +122,8 @@ class Evaluations:
 
     def add_report(self, report: VerifiedReport) -> EvaluationReceipt:
         self.pool.add_report(report)
-        return self._ledger.view.evaluation.create_receipt(self._ledger.view.control.rollbacks)
+        needs_pairs = report.trainer in self._downloading_trainers and self._missing_version == self._get_best_version()
+        return self._ledger.view.evaluation.create_receipt(self._ledger.view.control.rollbacks, needs_pairs)
 
     async def apply_change(self, proposal: Reset | RollbackPreparation) -> None:
         """Return once the ledger's state includes `proposal`. Raise IntegrityError if that is invalid."""
@@ -132,6 +137,7 @@ class Evaluations:
     async def combine_reports(self) -> None:
         await self._maintain_verified_value()
         await self._update_pool()
+        self._select_downloads()
         replicas = self._list_health()
         rank = sorted(replicas, key=lambda health: (health.state != "ready", health.member_id)).index(replicas[0])
         for version, due in self._due_versions.items():
@@ -174,6 +180,13 @@ class Evaluations:
     def _get_best_version(self) -> int | None:
         candidates = self._ledger.view.evaluation.candidates
         return candidates[-1].version if candidates else None
+
+    def _select_downloads(self) -> None:
+        view, self._missing_version = self._ledger.view, self._get_best_version()
+        reports = self.pool.select_newest_reports(), self.pool.select_reports(self._missing_version)
+        self._downloading_trainers = select_downloading_trainers(
+            view.evaluation, *reports, view.parameters.max_byzantine_count
+        )
 
     async def _update_pool(self) -> None:
         await asyncio.gather(*map(self._copy_reports, self._peers.list_reachable_peers()))

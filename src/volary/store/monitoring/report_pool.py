@@ -94,6 +94,13 @@ class ReportPool:
     def list_reports(self) -> list[VerifiedReport]:
         return [item for _, item in self._by_signed.values()]
 
+    def select_reports(self, version: int | None) -> dict[str, EvaluationReport]:
+        """Return the reports on `version`, by trainer."""
+        return {key: reports[version].report for key, reports in self._by_trainer.items() if version in reports}
+
+    def select_newest_reports(self) -> dict[str, EvaluationReport]:
+        return {trainer: reports[max(reports)].report for trainer, reports in self._by_trainer.items()}
+
     def have_all_reported(self, version: int) -> bool:
         """Return whether every trainer that has ever reported has done so on `version` or a later one."""
         return all(max(reports) >= version for reports in self._by_trainer.values())
