@@ -184,3 +184,15 @@ async def test_archive_directory_is_read_without_a_link_to_it(tmp_path, is_disk_
             await lose_disks(cluster)
         assert (await restore_store(cluster, *[backup][:is_disk_lost])).losses == []
         assert await read_history(cluster.admin, 19) == history
+
+
+async def test_segment_that_is_damaged_in_every_source_costs_only_its_outcomes(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        history, backup = await age_store(cluster), await create_backup(cluster)
+        flip_byte(next(backup.glob("archive/12-15.*")), -1)
+        await lose_disks(cluster)
+        report = await restore_store(cluster, backup, max_version=19)
+        assert (report.restored_version, report.pins) == (19, [7]) and "the outcomes in version" in report.losses[0]
+        assert np.array_equal((await download_version(cluster.admin))[-1], cluster.models[19])
+        await cluster.commit_versions()
+        assert (await cluster.admin.get_outcome(history[18][2][0].update_id)).version == 18

@@ -242,7 +242,7 @@ def test_best_version_survives_unless_it_is_lost(store, run_volary):
     store.call(set_candidates(1, 3))
     store.call(stop_replicas(store))
     (store.configs[0].data_directory / "blobs/delta" / head.manifest.delta_hash).unlink()
-    store.call(restore_store(store))
+    assert "the best version, 3" in store.call(restore_store(store)).losses
     assert "version 1 " in run_volary("export admin.toml model --best")
 
 

@@ -13,9 +13,20 @@ from tests.support.lost_blobs import (
     lose_files,
     wait_until_unrecoverable,
 )
-from tests.support.restore import prepare_replicas, restore_store, sign_epoch, stop_replicas
+from tests.support.restore import (
+    create_backup,
+    prepare_replicas,
+    restore_store,
+    sign_epoch,
+    stop_replicas,
+    wait_until_ready,
+)
 from tests.support.retention import ModelCluster, create_retention
-from volary.protocol.errors import InputError
+from volary.identity.signatures import Verifier
+from volary.operations.audit import AuditScope, audit_store
+from volary.operations.backup_audit import audit_backup
+from volary.protocol.errors import RefusalError
+from volary.protocol.update import compute_update_id
 
 pytestmark = pytest.mark.integration
 
@@ -71,10 +82,29 @@ async def test_restore_keeps_a_rollback_whose_snapshot_is_not_written_yet(tmp_pa
         await assert_head_has_parameters(cluster, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="an epoch's replicas build their index from every record")
-async def test_old_record_that_is_on_no_disk_costs_no_later_version(tmp_path):
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_old_record_that_is_on_no_disk_costs_no_later_version(tmp_path, replica_count):
+    async with ModelCluster(tmp_path, RETENTION, replica_count) as cluster:
+        await cluster.advance_head(5)
+        await cluster.admin.pin_version(4)
+        await cluster.wait_for_retention()
+        await lose_files(cluster, [list_blob_paths(cluster, 2)["record"]])
+        for max_version in (5, None):
+            report = await restore_store(cluster, max_version=max_version)
+            assert (report.pins, report.losses) == ([4], ["the outcomes in version 2, whose records are in no source"])
+            await wait_until_ready(cluster)
+        await assert_head_has_parameters(cluster, 5)
+        update_id = compute_update_id(cluster.create_update(cluster.trainer_ids[0])[0])
+        assert (await cluster.admin.get_outcome(update_id)).version == 1
+        verifier = Verifier(cluster.configs[0].credentials.authority_certificate)
+        audit = audit_backup(await create_backup(cluster), verifier)
+        assert audit.findings == [] and "the records of version 2" in audit.warnings[0]
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="an audit reads every record")
+async def test_audit_continues_after_a_record_that_a_restore_gave_up(tmp_path):
     async with ModelCluster(tmp_path, RETENTION) as cluster:
         await cluster.advance_head(5)
         await lose_files(cluster, [list_blob_paths(cluster, 2)["record"]])
-        await restore_store(cluster)
-        await assert_head_has_parameters(cluster, 5)
+        epoch = (await restore_store(cluster, max_version=5)).epoch
+        assert (await audit_store(cluster.admin, AuditScope(()))).head_version == epoch

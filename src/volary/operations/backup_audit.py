@@ -80,6 +80,9 @@ def _read_rosters(history: History, verifier: Verifier) -> RosterTree:
 
 def _check_completeness(history: History, backed_up_versions: VersionRanges, report: AuditReport) -> None:
     ledger = history.ledger
+    if history.lost_records:
+        versions = collect_ranges(history.lost_records)
+        report.warnings.append(f"a restore gave up the records of {format_ranges(versions)}, which are not checked")
     if not ledger.is_initialized:
         report.findings.append(Finding(FindingCode.UNRECOVERABLE, None, "the backup has no ledger, and so no pins"))
     candidates = [candidate.version for candidate in ledger.evaluation.candidates]

@@ -115,9 +115,9 @@ def _list_certified_heads(sources: Sources, tree: RosterTree, verifier: Verifier
 def _select_named_history(sources: Sources, certified_names: Sequence[str], version: int) -> History:
     committed = sources.list_committed_versions()
     names = [*certified_names, *sorted(committed, key=lambda name: -committed[name])]
-    history = History(sources, names, version)
+    history = History(sources, names, version, accepts_lost_records=True)
     if history.head_version == version - 1 and len(children := _list_complete_children(history)) == 1:
-        history = History(sources, [*children, *names], version)
+        history = History(sources, [*children, *names], version, accepts_lost_records=True)
     if history.head_version != version:
         check_files_readable(sources, [f"version {version}"])
         raise InputError(
@@ -206,6 +206,10 @@ def _describe_losses(history: History, max_version: int | None) -> Iterator[str]
     restored_version = history.find_newest_complete_version()
     if ranges := subtract_ranges([(restored_version + 1, history.head_version)], history.lost_versions):
         yield f"the parameters of {format_ranges(ranges)}"
+    if history.lost_records:
+        yield f"the outcomes in {format_ranges(collect_ranges(history.lost_records))}, whose records are in no source"
+    if (best := history.ledger.evaluation.get_status().best) and best.version not in history.complete_versions:
+        yield f"the best version, {best.version}"
     ledgers = history.sources.ledgers
     epoch = max((ledger.control.epoch for ledger in ledgers), default=0)
     if any(ledger.control.is_halted and ledger.control.epoch == epoch for ledger in ledgers) and (

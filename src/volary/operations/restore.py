@@ -200,6 +200,8 @@ def _select_pending_updates(history: History) -> tuple[tuple[BufferEntry, ...], 
     A version holds one update per trainer, so also return a message for each further one.
     """
     ledgers = [*sorted(history.sources.ledgers, key=rank_ledger), history.ledger]
+    # A lost record may hold the outcome of an update that an earlier ledger lists.
+    ledgers = [ledger for ledger in ledgers if ledger.head.version >= max(history.lost_records, default=0)]
     entries = [entry.update for ledger in ledgers for entry in ledger.pending.values()]
     update_ids = {entry.update_id for entry in entries}
     for *_, record in history.iterate_versions(min(entry.base_version for entry in entries) + 1) if entries else ():

@@ -2,17 +2,17 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import TypeAlias
 
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Manifest
-from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.packs import MAX_PACK_BYTES
 from volary.store.peers.calls import Peers
-from volary.store.peers.replication import ReplicatedBlobs
+from volary.store.peers.replication import BlobMissingError, ReplicatedBlobs
 
 MAX_VERSIONS_PER_PAGE = 2048
 _MIN_PACKED_VERSION_COUNT = 8
@@ -55,8 +55,13 @@ async def read_local_page(blobs: ReplicatedBlobs, manifest_hash: str, max_count:
     return await asyncio.to_thread(_read_page, blobs.directory, manifest_hash, max_count)
 
 
-async def load_page(blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, max_count: int) -> tuple[Page, bool]:
-    """Return 1 to `max_count` versions that end at `manifest_hash`, and whether the caller must still store them."""
+async def load_page(
+    blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, max_count: int, lost_records: Container[str]
+) -> tuple[Page, bool]:
+    """Return 1 to `max_count` versions that end at `manifest_hash`, and whether the caller must still store them.
+
+    An empty record replaces one of `lost_records` that no reachable replica holds.
+    """
     if page := await read_local_page(blobs, manifest_hash, max_count):
         return page, False
     if max_count >= _MIN_PACKED_VERSION_COUNT:
@@ -65,7 +70,13 @@ async def load_page(blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, ma
             if body and (page := await asyncio.to_thread(_verify_page, body, manifest_hash, max_count)):
                 return page, True
     data = await blobs.read_blob(BlobKind.CHAIN, manifest_hash)
-    return [(data, await blobs.read_blob(BlobKind.CHAIN, decode_object(data, Manifest).record_hash))], False
+    record_hash = decode_object(data, Manifest).record_hash
+    try:
+        return [(data, await blobs.read_blob(BlobKind.CHAIN, record_hash))], False
+    except BlobMissingError:
+        if record_hash not in lost_records:
+            raise
+        return [(data, encode_object(VersionRecord()))], False
 
 
 def _verify_page(body: bytes, manifest_hash: str, max_count: int) -> Page:

@@ -337,7 +337,7 @@ class ChainIndex:
                 await self._find_checkpoint(head_version, manifest_hash, page)
             if catalog.segments != self.segments.catalog.segments:
                 return False
-            loading = load_page(self._blobs, self._peers, manifest_hash, max_count)
+            loading = load_page(self._blobs, self._peers, manifest_hash, max_count, self._ledger.view.lost_records)
             if page:
                 write = functools.partial(self._write_page, page, needs_pack, is_first, is_last=False)
                 (page, needs_pack), _ = await asyncio.gather(loading, self._run_write(write))

@@ -29,6 +29,7 @@ VOTER_REMOVAL_KEY = KEY_PREFIX + "voter_removal"
 CONTROL_KEY = KEY_PREFIX + "control"
 LOSSES_KEY = KEY_PREFIX + "losses"
 LOST_REVOCATIONS_KEY = KEY_PREFIX + "lost_revocations"
+LOST_RECORDS_KEY = KEY_PREFIX + "lost_records"
 PINS_KEY = KEY_PREFIX + "pins"
 UNPINS_KEY = KEY_PREFIX + "unpins"
 """Written only together with PINS_KEY."""
@@ -165,6 +166,8 @@ class LedgerView:
         self.control = self._saved_control = Control()
         self.voter_removal = VoterRemoval()
         self.lost_revocations = LostRevocations()
+        self.lost_records: frozenset[str] = frozenset()
+        """The hashes of the records without which an admin has restored the store."""
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
         self.saved_pins: tuple[int, ...] = ()
@@ -284,6 +287,8 @@ class LedgerView:
             self.losses = decode_object(entry.value, tuple[Loss, ...])
         elif entry.key == LOST_REVOCATIONS_KEY:
             self.lost_revocations = decode_object(entry.value, LostRevocations)
+        elif entry.key == LOST_RECORDS_KEY:
+            self.lost_records = decode_object(entry.value, frozenset[str])
         elif entry.key == PINS_KEY:
             self.saved_pins = decode_object(entry.value, tuple[int, ...])
         elif entry.key == UNPINS_KEY:

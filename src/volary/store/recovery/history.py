@@ -1,7 +1,7 @@
 """The newest history that backups and surviving disks hold together. Every call blocks."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -9,8 +9,8 @@ from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import apply_delta
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Genesis, Manifest, Snapshot
-from volary.protocol.encoding import decode_object
+from volary.protocol.chain import Genesis, Manifest, Snapshot, VersionRecord
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
 from volary.store.ledger.view import LedgerHead, LedgerView
@@ -19,24 +19,32 @@ from volary.store.segments.catalog import Catalog, Segment
 
 
 class History:
-    """Committed versions from 0 to `head_version`, each with its manifest, record and roster."""
+    """Committed versions from 0 to `head_version`, each with its manifest and roster, and its record unless lost."""
 
     def __init__(
-        self, sources: Sources, head_names: Iterable[str] | None = None, max_version: float = math.inf
+        self,
+        sources: Sources,
+        head_names: Iterable[str] | None = None,
+        max_version: float = math.inf,
+        accepts_lost_records: bool = False,
     ) -> None:
         """Select the newest intact chain that ends at one of `head_names`, by default at any committed version.
 
         Of two with the same number, the one that an earlier name leads to is selected. Raise InputError if a hole in
-        the chain would cost a later snapshot, unless `max_version` excludes that.
+        the chain would cost a later snapshot, unless `max_version` excludes that. A missing record below the head is
+        no hole with `accepts_lost_records`, or if an earlier restore has given it up.
         """
         self.sources = sources
-        self.hashes, self.segments = _select_chain(
+        given_up_names = {name for ledger in sources.ledgers for name in ledger.lost_records}
+        self.hashes, self.segments, self.lost_records = _select_chain(
             sources,
             _limit_versions(
                 sources, sources.list_committed_versions() if head_names is None else head_names, max_version
             ),
+            lambda name: accepts_lost_records or name in given_up_names,
         )
-        """`hashes` is by version, ascending. Of the versions in `segments`, it has only those of their summaries."""
+        """`hashes` is by version, ascending. Of the versions in `segments`, it has only those of their summaries.
+        `lost_records` has the hash of each missing record by version."""
         self.head_version = max(self.hashes)
         self.genesis_hash = self.read_manifest(0).genesis_hash
         self.genesis = decode_object(sources.require_blob(BlobKind.CHAIN, self.genesis_hash), Genesis)
@@ -99,7 +107,10 @@ class History:
             previous_version, previous_name = version, name
 
     def iterate_versions(self, first: int = 0) -> Iterator[tuple[int, bytes, bytes]]:
-        """Yield every version from `first` on, archived or not, with its manifest and its record."""
+        """Yield every version from `first` on, archived or not, with its manifest and its record.
+
+        A lost record is replaced by an empty one.
+        """
         segments = {segment.hash: segment for segment in self.segments}
         catalog = Catalog(tuple(self.segments))
         for version, name in self.hashes.items():
@@ -108,7 +119,10 @@ class History:
             if name in segments:
                 yield from (item for item in self.sources.segments.iterate_versions(segments[name]) if item[0] >= first)
             elif not catalog.select_segments(version, version):
-                record = self.sources.require_blob(BlobKind.CHAIN, self.read_manifest(version).record_hash)
+                if version in self.lost_records:
+                    record = encode_object(VersionRecord())
+                else:
+                    record = self.sources.require_blob(BlobKind.CHAIN, self.read_manifest(version).record_hash)
                 yield version, self.sources.require_blob(BlobKind.CHAIN, name), record
 
     def _find_intact_snapshot(self, version: int) -> Snapshot | None:
@@ -199,13 +213,16 @@ def rank_ledger(ledger: LedgerView) -> tuple[int, int, int]:
     return ledger.control.epoch, ledger.head.version, ledger.revision
 
 
-def _select_chain(sources: Sources, committed_versions: dict[str, int]) -> tuple[dict[int, str], list[Segment]]:
-    """Return the hashes and the segments up to the highest of `committed_versions` whose ancestors are all intact."""
+def _select_chain(
+    sources: Sources, committed_versions: dict[str, int], can_lose_record: Callable[[str], bool]
+) -> tuple[dict[int, str], list[Segment], dict[int, str]]:
+    """Return the hashes, segments and lost records up to the highest of `committed_versions` with intact ancestors."""
     broken_names: set[str] = set()
     checked_rosters: set[str] = set()
     for head_name in sorted(committed_versions, key=lambda name: -committed_versions[name]):
         hashes: dict[int, str] = {}
         segments: list[Segment] = []
+        lost_records: dict[int, str] = {}
         name: str | None = head_name
         while name and name not in broken_names:
             segment = sources.segments.by_hash.get(name)
@@ -216,18 +233,26 @@ def _select_chain(sources: Sources, committed_versions: dict[str, int]) -> tuple
                 name = segment.parent
                 continue
             sources.segments.register_ancestors(name)
-            if (manifest := sources.read_manifest(name)) is None or not _has_parts(sources, manifest, checked_rosters):
+            manifest = sources.read_manifest(name)
+            if not manifest or (
+                manifest.seal and not _has_rosters(sources, {manifest.seal.roster_hash}, checked_rosters)
+            ):
                 broken_names.add(name)
                 break
+            if sources.read_blob(BlobKind.CHAIN, manifest.record_hash) is None:
+                if name == head_name or not can_lose_record(manifest.record_hash):
+                    broken_names.add(name)
+                    break
+                lost_records[manifest.version] = manifest.record_hash
             hashes[manifest.version], name = name, manifest.parent
         if name is None:
-            return dict(reversed(hashes.items())), segments[::-1]
+            return dict(reversed(hashes.items())), segments[::-1], lost_records
         # Blobs lag the ledger only at the end of the chain. A hole below a snapshot is damage that a backup may fill.
         if later_versions := [version for version, item in hashes.items() if item in sources.snapshots]:
             raise InputError(
                 f"no source holds the manifest, record or roster of the parent of version {min(hashes)}, so version "
-                f"{max(later_versions)} cannot be used; add a source that does, or give up the later versions with "
-                "--version"
+                f"{max(later_versions)} cannot be used; add a source that does, or name a version with --version: a "
+                "later one if only records are missing, whose outcomes are then lost, or else an earlier one"
             )
         broken_names.update(hashes.values())
     raise InputError("the sources hold no version")
@@ -249,12 +274,6 @@ def _limit_versions(sources: Sources, names: Iterable[str], max_version: float) 
                 sources.segments.register_ancestors(name)
                 name = manifest.parent
     return versions
-
-
-def _has_parts(sources: Sources, manifest: Manifest, checked_rosters: set[str]) -> bool:
-    if manifest.seal and not _has_rosters(sources, {manifest.seal.roster_hash}, checked_rosters):
-        return False
-    return sources.read_blob(BlobKind.CHAIN, manifest.record_hash) is not None
 
 
 def _has_rosters(sources: Sources, names: set[str], checked_rosters: set[str]) -> bool:

@@ -15,6 +15,7 @@ from volary.store.ledger.view import (
     HEAD_KEY,
     INBOX_PREFIX,
     LOSSES_KEY,
+    LOST_RECORDS_KEY,
     PINS_KEY,
     ROSTER_KEY,
     RULE_VERSION_KEY,
@@ -60,6 +61,8 @@ def create_initial_ledger(history: History, manifest_data: bytes, roster: Roster
         ),
         RULE_VERSION_KEY: encode_object(manifest.seal.rule_version),
     }
+    if history.lost_records:
+        values[LOST_RECORDS_KEY] = encode_object(sorted(set(history.lost_records.values())))
     values |= {entry.key: entry.value for entry in view.get_content().entries if entry.key.startswith(INBOX_PREFIX)}
     values |= {
         VERIFICATION_PREFIX + member_id: encode_object(report)

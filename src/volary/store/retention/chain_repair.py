@@ -56,12 +56,17 @@ class ChainRepair:
             if not self.missing_versions:
                 await asyncio.to_thread(self._blobs.directory.packs.delete_unreadable_packs)
 
+    def report_missing_blob(self, version: int, name: str) -> None:
+        if name not in self._ledger.view.lost_records:
+            self.missing_versions.add(version)
+
     async def _repair_versions(self, versions: range) -> None:
         names_by_version = {
             version: (compute_hash(data), decode_object(data, Manifest).record_hash)
             for version, data in self._chain.get_enclosing_manifests(versions[0], versions[-1])
         }
         all_names = [name for names in names_by_version.values() for name in names]
+        all_names = [name for name in all_names if name not in self._ledger.view.lost_records]
         with contextlib.suppress(UnavailableError):
             await self._blobs.repair_blobs(BlobKind.CHAIN, all_names)
         missing_names = await self._blobs.select_missing(BlobKind.CHAIN, all_names)

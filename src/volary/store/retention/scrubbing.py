@@ -68,7 +68,7 @@ class Scrubber:
             record_hash = decode_object(data, Manifest).record_hash
             for name in (compute_hash(data), record_hash):
                 if (blob := await self._blobs.read_locally(BlobKind.CHAIN, name)) is None:
-                    self._repair.missing_versions.add(version)
+                    self._repair.report_missing_blob(version, name)
                 elif name == record_hash:
                     self._chain.verify_outcomes(version, blob)
                 await _limit_rate([blob])
