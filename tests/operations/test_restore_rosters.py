@@ -467,3 +467,15 @@ def test_presented_revocation_of_an_admin_that_the_backup_lacks_is_merged(consor
     consortium.call(client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(lost_roster))))
     run_volary("store restore merge admin.toml") if remedy == "merge" else consortium.call(restore_store(cluster))
     assert TRAINER_ID not in consortium.roster.members
+
+
+def test_setting_of_the_store_wins_against_a_longer_branch_that_a_revert_lost(consortium, run_volary):
+    async def set_twice():
+        for max_staleness in (55, 66):
+            await asyncio.to_thread(run_volary, f"consortium set admin.toml -S {max_staleness}")
+
+    consortium.call(revert_disk(consortium.cluster, set_twice))
+    run_volary("consortium set second.toml -S 77")
+    report = consortium.call(restore_store(consortium.cluster))
+    assert consortium.roster.parameters.max_staleness == 77
+    assert report.losses == ["the setting max_staleness=66 in roster 3"]

@@ -87,14 +87,16 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     head_roster_hash = history.find_head_roster()
     blobs.append(sources.require_blob(BlobKind.CHAIN, head_roster_hash))
     rosters = collect_rosters(blobs, read_blob, verifier)
-    parent_name = rosters.find_newest_descendant(head_roster_hash)
-    base_name = rosters.tree.find_base(head_roster_hash)
+    # After a revert, the rosters may have forked since the head. The ledger names the branch that the store was on.
+    ledger_name = history.ledger.roster_hash if history.ledger.is_initialized else head_roster_hash
+    store_name = ledger_name if rosters.is_descendant(ledger_name, head_roster_hash) else head_roster_hash
+    parent_name, base_name = rosters.find_newest_descendant(store_name), rosters.tree.find_base(store_name)
     admin_fingerprints = {
         read_fingerprint(signer.certificate),
         *list_admin_fingerprints(rosters.tree.rosters[base_name]),
     }
     rosters = collect_rosters(blobs, read_blob, verifier, admin_fingerprints)
-    base_name = rosters.tree.find_base(head_roster_hash)
+    base_name = rosters.tree.find_base(store_name)
 
     unix_time, prepare_times = time.time(), [item.unix_time for item in participants.values()]
     known_numbers = [*used_numbers, *(roster.number for roster in rosters.tree.rosters.values())]

@@ -25,9 +25,15 @@ class KnownRosters:
         """Return the rooted roster with the highest number that is `name`, or descends from it in its epoch."""
         if name not in self.rooted_names:
             raise IntegrityError(f"roster {name} does not descend from this consortium's first roster")
-        names = (other for other in reversed(self.tree.rosters) if other in self.rooted_names)
-        epoch, tree = self.tree.rosters[name].epoch, self.tree
-        return next(item for item in names if tree.rosters[item].epoch == epoch and name in tree.list_ancestors(item))
+        return next(other for other in reversed(self.tree.rosters) if self.is_descendant(other, name))
+
+    def is_descendant(self, name: str, ancestor_name: str) -> bool:
+        """Return whether `name` is rooted, and is `ancestor_name` or descends from it in its epoch."""
+        return (
+            name in self.rooted_names
+            and ancestor_name in self.tree.list_ancestors(name)
+            and self.tree.rosters[name].epoch == self.tree.rosters[ancestor_name].epoch
+        )
 
 
 def list_admin_fingerprints(roster: Roster) -> set[str]:
