@@ -65,3 +65,29 @@ def test_wrong_arrays_are_refused(cluster):
         run_client(create_trainer_config(cluster), client, 1)
     with pytest.raises(InputError, match="define get_parameters"):
         run_client(create_trainer_config(cluster), client, 1, initial_arrays=[])
+
+
+def test_client_returns_if_no_other_fills_the_buffer(tmp_path, caplog):
+    save_initial_model(arrays := (client := Client()).get_parameters({}), path := tmp_path / "initial.safetensors")
+    expected = [array.copy() for array in arrays]
+    with run_cluster(tmp_path, tensors=safetensors.numpy.load_file(path)) as cluster:
+        for _ in range(2):
+            result = run_client(create_trainer_config(cluster), client, 3, flush_timeout_seconds=0.1)
+            np.testing.assert_equal(result[5:], expected[5:])
+    assert len(client.configs) == 1 and caplog.text.count("up to 0.1 s") == 2
+
+
+def test_vector_with_negative_values_is_no_variance(tmp_path):
+    arrays, path = [np.ones(2, np.float32), np.array([-1, 1], np.float32), np.array(0)], tmp_path / "initial"
+    with pytest.raises(InputError, match="variance_indices"):
+        save_initial_model(arrays, path)
+    save_initial_model(arrays, path, variance_indices=[])
+    (client := Client()).fit = lambda parameters, _: (parameters, 1, {})
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=safetensors.numpy.load_file(path)) as cluster:
+        result = run_client(create_trainer_config(cluster), client, 1, initial_arrays=arrays, variance_indices=[])
+    np.testing.assert_equal(result, arrays)
+
+
+def test_variance_of_another_framework_is_held_as_its_logarithm(tmp_path):
+    save_initial_model([np.zeros(2), np.ones(2)], path := tmp_path / "initial", variance_indices=[1])
+    assert safetensors.numpy.load_file(path)["00001.running_log_var"].tolist() == [0, 0]

@@ -1,5 +1,6 @@
 import importlib
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -43,3 +44,16 @@ def test_two_ranks_stay_equal(cluster, loop, monkeypatch):
     monkeypatch.setenv("MASTER_PORT", cluster.reserve_url().rpartition(":")[2])
     loop.fit_module(cluster, loop.Regression(), 90, devices=2, strategy="ddp_spawn")
     assert compute_error(read_head_weight(cluster)) < 0.05
+
+
+def test_steps_of_an_unwrapped_optimizer_are_sent(cluster, loop):
+    loop.fit_module(cluster, loop.ManualRegression(), -1, max_epochs=3)
+    assert compute_error(read_head_weight(cluster)) < 0.05
+
+
+def test_outage_at_the_end_does_not_fail_the_fit(cluster, loop, caplog):
+    module = loop.Regression()
+    module.on_train_epoch_end = lambda: cluster.call(cluster.stop_replica(0))
+    cluster.config = msgspec.structs.replace(cluster.config, timeout_seconds=8)
+    loop.fit_module(cluster, module, 5)
+    assert "the store is unavailable" in caplog.text

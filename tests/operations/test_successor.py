@@ -262,3 +262,13 @@ def test_successor_inherits_a_privacy_policy_only_once_the_predecessor_has_close
     assert policy.epsilon == 2 and read_policy("lab/trainer-next.toml") == policy
     with pytest.raises(InputError, match="closed"):
         read_policy("lab/trainer.toml")
+
+
+def test_successor_under_a_privacy_policy_keeps_the_dates_of_the_records(run_volary, create_successor):
+    run_volary("consortium require-privacy consortium/admin.toml")
+    run_volary("consortium require-privacy consortium/admin.toml --close")
+    Path("next.toml").write_text('numeric_columns = ["amount", "time"]\ntimestamp_columns = ["time"]')
+    with pytest.raises(InputError, match="privacy budget again"):
+        create_successor("--schema next.toml")
+    Path("next.toml").write_text('numeric_columns = ["amount", "distance"]')
+    create_successor("--schema next.toml")

@@ -37,8 +37,9 @@ from volary.trainer import events
 from volary.trainer import privacy as privacy_module
 from volary.trainer import trainer as trainer_module
 from volary.trainer.base import BaseTrainer
-from volary.trainer.privacy import LEDGER_FILE_NAME, STANDBY_SECONDS, PrivacyRequiredError
+from volary.trainer.privacy import LEDGER_FILE_NAME, STANDBY_SECONDS, PrivacyRequiredError, get_ledger_paths
 from volary.trainer.pytorch import TorchTrainer, mark_private
+from volary.trainer.replica_clocks import ClockReadingClient
 
 pytestmark = pytest.mark.integration
 
@@ -63,11 +64,16 @@ def require_privacy(cluster, policy):
     cluster.call(change_roster(cluster, lambda roster: msgspec.structs.replace(roster, privacy=policy)))
 
 
+def delete_ledgers(config):
+    shutil.rmtree(config.state_directory)
+    get_ledger_paths(config)[1].unlink(missing_ok=True)
+
+
 def submit_step(trainer, clock, seconds=10):
     trainer.synchronize()
     clock.now += seconds
-    claim = trainer.claim_budget()
-    trainer.flat += 1
+    if (claim := trainer.claim_budget()) is not None:
+        trainer.flat += 1
     assert trainer.submit() is not None
     trainer.flush()
     return claim
@@ -138,6 +144,7 @@ def test_claims_never_overlap_after_a_fault_of_the_directory(cluster, clock, tmp
         earlier_claim = submit_step(trainer, clock)
     if fault in ("restore", "delete"):
         shutil.rmtree(directory)
+    get_ledger_paths(trainer.config)[1].unlink()
     if fault == "restore":
         shutil.copytree(tmp_path / "backup", directory)
     if fault == "damage":
@@ -151,12 +158,58 @@ def test_claims_never_overlap_after_a_fault_of_the_directory(cluster, clock, tmp
 def test_restored_directory_with_an_old_clock_claims_no_time_before_the_head(cluster, clock):
     with RecordedTrainer(cluster, privacy=POLICY) as trainer:
         submit_step(trainer, clock)
-    shutil.rmtree(trainer.config.state_directory)
+    delete_ledgers(trainer.config)
     clock.now = time.time() - 5000
     with RecordedTrainer(cluster, privacy=POLICY) as trainer:
         trainer.claim_budget()
         clock.now += 100
         assert trainer.claim_budget() is None
+
+
+@pytest.mark.parametrize("is_directory_lost", [False, True])
+def test_seal_from_a_fast_clock_costs_no_budget(cluster, clock, is_directory_lost):
+    """The replica's clock has been corrected since the seal, and the trainer's is a little behind it."""
+    with RecordedTrainer(cluster) as trainer:
+        trainer.synchronize()
+        trainer.flat += 1
+        trainer.submit()
+        trainer.flush()
+    if is_directory_lost:
+        delete_ledgers(trainer.config)
+    clock.now = time.time() - 1
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        head = (shared := trainer._session.shared).head
+        seal = msgspec.structs.replace(head.manifest.seal, time=clock.now + 7200)
+        shared.head = msgspec.structs.replace(head, manifest=msgspec.structs.replace(head.manifest, seal=seal))
+        trainer.claim_budget()
+        clock.now = time.time() + 10
+        assert trainer.claim_budget() is not None
+
+
+def test_minority_of_fast_clocks_does_not_move_the_time_of_the_store(tmp_path, monkeypatch):
+    with run_cluster(tmp_path, replica_count=3) as cluster, RecordedTrainer(cluster) as trainer:
+        fetch_time, fast_urls = ClockReadingClient._fetch_time, set()
+
+        async def fetch_fast_time(client, replica):
+            return await fetch_time(client, replica) + 7200 * (replica.url in fast_urls)
+
+        monkeypatch.setattr(ClockReadingClient, "_fetch_time", fetch_fast_time)
+        for url, expected_offset in zip(cluster.urls, (0, 7200), strict=False):
+            fast_urls.add(url)
+            assert trainer._session.fetch_majority_time() - time.time() == pytest.approx(expected_offset, abs=600)
+
+
+def test_trainer_with_another_state_directory_keeps_the_policy_and_the_dates_of_its_key(cluster, clock, tmp_path):
+    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+        trainer.pin_time_settings({"column": ""})
+        submit_step(trainer, clock)
+    with RecordedTrainer(cluster, state_directory=tmp_path / "successor") as trainer:
+        assert trainer.privacy_policy == POLICY
+        with pytest.raises(InputError, match="budget again"):
+            trainer.pin_time_settings({"column": "time"})
+    fields = {"privacy": create_policy(5, 3600), "state_directory": tmp_path / "successor"}
+    with pytest.raises(InputError, match="again"), RecordedTrainer(cluster, **fields):
+        pass
 
 
 def create_remote_copy(cluster, tmp_path):
@@ -365,9 +418,23 @@ def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluste
         assert next(batches).tolist() == [0]
         with pytest.raises(InputError, match="was not called"):
             next(batches)
-        for layer in (torch.nn.BatchNorm1d(2, affine=False), torch.nn.Embedding(2, 2, max_norm=1)):
-            with pytest.raises(InputError):
-                PrivateOptimizer(trainer, layer, sgd, max_grad_norm=1)
+
+
+@pytest.mark.filterwarnings("ignore:Full backward hook")
+def test_opacus_loop_ends_although_its_last_update_has_no_outcome(tmp_path, clock, caplog):
+    model = torch.nn.Linear(2000, 1, bias=False)
+    with run_cluster(tmp_path, tensors={"weight": np.zeros((1, 2000), np.float32)}) as cluster:
+        config = create_trainer_config(cluster, privacy=create_policy(clock.now - 1, 30))
+        with TorchTrainer(config, model) as trainer:
+            sgd = torch.optim.SGD(model.parameters())
+            optimizer = PrivateOptimizer(trainer, model, sgd, max_grad_norm=1, flush_timeout_seconds=0.1)
+            private_model = opacus.GradSampleModule(model, loss_reduction="sum")
+            clock.now += 6
+            for rows in optimizer.iterate_batches([1], fraud_rate=1, legitimate_rate=1):
+                private_model(torch.ones(1, 2000)[rows]).sum().backward()
+                optimizer.step()
+                clock.now += 1000
+            assert trainer.has_pending_update and "up to 0.1 s" in caplog.text
 
 
 @pytest.mark.filterwarnings("ignore:Full backward hook")

@@ -5,6 +5,7 @@ from volary.fraud.input.dataset import allocate_dataset, concatenate_datasets
 from volary.fraud.input.holdout import NEWEST_COPY_COUNT
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.batches import BatchSampler
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.privacy.support import FRAUD_COUNT_RANGE
@@ -54,5 +55,29 @@ def test_copies_of_the_newest_frauds_count_once():
     assert list_changed_rows(*[frauds] * (1 + NEWEST_COPY_COUNT)) == [COMMON_MERCHANT]
 
 
-def test_many_equal_frauds_support_their_merchant():
-    assert list_changed_rows(*[create_records(MERCHANT, 1, 0)] * 100) == [COMMON_MERCHANT, MERCHANT]
+def test_oversampled_fraud_counts_once():
+    assert list_changed_rows(*[create_records(MERCHANT, 1, 0)] * 100) == [COMMON_MERCHANT]
+
+
+def list_released_merchants(numeric_columns, frauds):
+    """`frauds` has the merchant and the card of each. All have the same numbers."""
+    schema = FeatureSchema(numeric_columns=numeric_columns, categorical_columns=("merchant", "card"))
+    records = allocate_dataset(schema, len(frauds) + 1000)
+    records.numeric[:], records.categorical[:] = 1, COMMON_MERCHANT
+    records.categorical[: len(frauds)], records.labels[: len(frauds)] = frauds, True
+    sampler = BatchSampler(records, 256, np.random.default_rng(0))
+    batch = sampler.draw_sample(FraudModel(design_model(schema, 20_000)), 256)
+    return [COMMON_MERCHANT] + [MERCHANT] * bool(batch.is_released[batch.labels, 0].any())
+
+
+def test_copies_with_substituted_identifiers_count_once():
+    assert list_released_merchants(("amount",), [(MERCHANT, card) for card in range(100)]) == [COMMON_MERCHANT]
+
+
+def test_many_equal_frauds_support_their_merchant_without_numeric_columns():
+    assert list_released_merchants((), [(MERCHANT, 7)] * 100) == [COMMON_MERCHANT, MERCHANT]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies cannot be told from distinct equal records")
+def test_oversampled_fraud_counts_once_without_numeric_columns():
+    assert list_released_merchants((), [(MERCHANT, 7)] * 25) == [COMMON_MERCHANT]

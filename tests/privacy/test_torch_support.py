@@ -22,7 +22,10 @@ pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 COMMON, COMPROMISED, FEW_FRAUDS, RARE = range(4)
 SUPPORTED_ROWS = [COMMON, COMPROMISED]
 ROW_COUNT = 10
-INFERRED_LABELS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="inferred labels")
+
+
+def expect_error(is_expected, pattern):
+    return pytest.raises(InputError, match=pattern) if is_expected else contextlib.nullcontext()
 
 
 class Lookup(nn.Module):
@@ -127,7 +130,7 @@ def test_loop_without_an_observable_call_needs_announced_batches(create_hidden_l
     assert list_released_rows(mark_public(model), create_hidden_loss(model)) == list(range(ROW_COUNT))
 
 
-def test_table_of_a_tied_output_layer_is_guarded_only_if_the_module_has_scores():
+def test_table_of_a_tied_output_layer_is_guarded():
     model = Network()
     model.decoder = nn.Linear(2, ROW_COUNT)
     model.decoder.weight = model.table.weight
@@ -135,16 +138,18 @@ def test_table_of_a_tied_output_layer_is_guarded_only_if_the_module_has_scores()
     def compute_decoder_loss(features, _):
         return functional.cross_entropy(model.decoder(model.table(features[1])), features[1])
 
-    assert list_released_rows(model, compute_decoder_loss) == list(range(ROW_COUNT))
+    with pytest.raises(InputError, match="mark_public"):
+        list_released_rows(model, compute_decoder_loss)
     rows = list_released_rows(model, lambda *batch: create_loss(model)(*batch) + compute_decoder_loss(*batch))
     assert rows == SUPPORTED_ROWS
 
 
-def test_updates_without_training_need_no_batch():
+def test_only_an_unchanged_table_needs_no_batch():
     with open_guard(model := Network()) as guard:
         for _ in range(10):
-            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((10, 2), np.float32)})
-    assert not update["table"].any()
+            guard.withhold_rows({"table": model.table.weight}, {"table": np.zeros((10, 2), np.float32)})
+        with pytest.raises(InputError, match="augment_batch"):
+            guard.withhold_rows({"table": model.table.weight}, {"table": np.ones((10, 2), np.float32)})
 
 
 @pytest.mark.parametrize("table_name", ["embedding", "index"])
@@ -220,7 +225,7 @@ def test_table_that_the_first_score_does_not_read_needs_announced_batches():
 
     model = TwoHeads()
     compute_loss = create_loss(lambda *features: sum(model(*features)))
-    with pytest.raises(InputError, match=r"'table.weight'.*does not depend on it.*augment_batch"):
+    with pytest.raises(InputError, match=r"'table.weight'.*several scores.*augment_batch"):
         list_released_rows(model, compute_loss)
     assert list_released_rows(model, compute_loss, is_announced=True) == SUPPORTED_ROWS
 
@@ -235,7 +240,7 @@ def test_later_head_adds_no_row_to_a_table_that_the_first_reads():
     assert rows == SUPPORTED_ROWS
 
 
-@pytest.mark.parametrize("is_announced", [True, pytest.param(False, marks=INFERRED_LABELS)])
+@pytest.mark.parametrize("is_announced", [True, False])
 def test_legitimate_records_are_no_frauds_if_the_first_output_is_another_head(is_announced):
     model, features = Network(), (torch.linspace(0, 1, 4000), torch.arange(400).repeat(10))
     model.table, model.norm = nn.Embedding(400, 2), nn.Identity()
@@ -245,9 +250,10 @@ def test_legitimate_records_are_no_frauds_if_the_first_output_is_another_head(is
             guard.observer.announce_batch(model, features, features, torch.zeros(4000))
         amounts, scores = model(*features)
         (functional.mse_loss(amounts, features[0]) + functional.softplus(scores).mean()).backward()
-        for _ in range(4):
-            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((400, 2), np.float32)})
-    assert update["table"].mean() < 0.05
+        with expect_error(not is_announced, "several scores"):
+            for _ in range(4):
+                guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((400, 2), np.float32)})
+            assert update["table"].mean() < 0.05
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="offsets with the length of the batch pass for a feature")
@@ -268,7 +274,7 @@ def test_module_that_takes_offsets_of_single_entries_trains_the_table():
     assert np.flatnonzero(update["table"].any(1)).tolist() == SUPPORTED_ROWS
 
 
-@pytest.mark.parametrize("is_announced", [True, pytest.param(False, marks=INFERRED_LABELS)])
+@pytest.mark.parametrize("is_announced", [True, False])
 def test_legitimate_records_are_no_frauds_under_label_smoothing(is_announced, caplog):
     """A score below the smoothed target has the gradient of a fraud."""
     model, features = Network(), (torch.linspace(-9, -8, 4000), torch.arange(400).repeat(10))
@@ -277,9 +283,10 @@ def test_legitimate_records_are_no_frauds_under_label_smoothing(is_announced, ca
         if is_announced:
             guard.observer.announce_batch(model, features, features, torch.zeros(4000))
         create_loss(model)(features, torch.full((4000,), 0.05)).backward()
-        for _ in range(4):
-            guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((400, 2), np.float32)})
-    assert update["table"].mean() < 0.05 and not caplog.text
+        with expect_error(not is_announced, "not those of cross-entropy"):
+            for _ in range(4):
+                guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((400, 2), np.float32)})
+            assert update["table"].mean() < 0.05 and not caplog.text
 
 
 class Wrapper(nn.Module):
@@ -343,6 +350,7 @@ def test_records_whose_call_fails_hide_no_other_record(caplog):
         features, labels = create_batch()
         others = features[0][-100:] + 1, features[1][-100:]
         guard.observer.announce_batch(lambda *_: 1 / 0, others, others, torch.ones(100))
+        guard.observer.announce_batch(model, features, features, labels)
         create_loss(model)(features, labels).backward()
         for _ in range(4):
             guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((10, 2), np.float32)})
@@ -354,7 +362,7 @@ def test_repeated_batch_makes_no_row_of_a_single_record_frequent():
     model, rows = nn.Sequential(nn.Embedding(4000, 2), nn.Linear(2, 1)), torch.arange(4000).clamp(max=2000)
     with open_guard(model) as guard:
         for _ in range(80):
-            model(rows).sum().backward()
+            functional.softplus(model(rows)).sum().backward()
             guard.withhold_rows({"table": model[0].weight}, update := {"table": np.ones((4000, 2), np.float32)})
     assert np.flatnonzero(update["table"].any(1)).tolist() == [2000]
 
@@ -363,8 +371,8 @@ def test_replaced_table_is_guarded():
     model = Network()
     with open_guard(model) as guard:
         model.load_state_dict(copy.deepcopy(model.state_dict()), assign=True)
-        guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((ROW_COUNT, 2), np.float32)})
-    assert not update["table"].any()
+        with pytest.raises(InputError, match="'table'"):
+            guard.withhold_rows({"table": model.table.weight}, {"table": np.ones((ROW_COUNT, 2), np.float32)})
 
 
 def test_trigger_is_released_and_multiplies_no_fraud():
@@ -386,7 +394,27 @@ def test_marked_table_is_not_guarded(mark_module, table_name):
     assert list_released_rows(model) == list(range(ROW_COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a penalty in the loss makes the gradient dense")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stock Linear layer is never a table")
+def test_one_hot_linear_layer_is_guarded():
+    model = Network()
+    model.table = nn.Linear(ROW_COUNT, 2, bias=False)
+    model.table.register_forward_pre_hook(lambda _, inputs: functional.one_hot(inputs[0], ROW_COUNT).float())
+    features, labels = create_batch()
+    with open_guard(model) as guard:
+        create_loss(model)(features, labels).backward()
+        guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((2, ROW_COUNT), np.float32)})
+    assert not update["table"][:, FEW_FRAUDS].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="records have no IDs")
+def test_fraud_with_noisy_features_counts_once():
+    def compute_loss(features, labels):
+        return create_loss(model)((features[0] + 0.01 * torch.rand(len(labels)), features[1]), labels)
+
+    model = Network()
+    assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
+
+
 def test_hand_written_table_with_a_penalty_is_guarded():
     model = Network("index")
     rows = list_released_rows(model, lambda *batch: create_loss(model)(*batch) + model.table.weight.square().sum())

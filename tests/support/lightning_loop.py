@@ -27,6 +27,22 @@ class Regression(lightning.LightningModule):
         return torch.optim.SGD(self.parameters(), self.rate, momentum=0.5)
 
 
+class ManualRegression(Regression):
+    """It steps its own optimizer object, so `global_step` stays 0."""
+
+    def __init__(self):
+        super().__init__()
+        self.automatic_optimization, self.sgd = False, super().configure_optimizers()
+
+    def training_step(self, batch):
+        self.sgd.zero_grad()
+        self.manual_backward(super().training_step(batch))
+        self.sgd.step()
+
+    def configure_optimizers(self):
+        return self.sgd
+
+
 def fit_module(cluster, module, step_count, checkpoint=None, **options):
     trainer = lightning.Trainer(
         callbacks=[FlushingCallback(cluster.config, steps_per_update=20)],

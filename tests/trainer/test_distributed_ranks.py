@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import os
 import types
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import torch.distributed as dist
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
+from tests.trainer.test_optimizer_state import AveragingOptimizer
 from volary import InputError, VolaryError
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 from volary.trainer.torch_distributed import DistributedTrainer
@@ -204,10 +206,53 @@ def check_table_support(_):
     with contextlib.closing(CategoryGuard(model)) as guard:
         guard.install_hooks()
         for _ in range(2):
-            model(rows).sum().backward()
+            torch.nn.functional.softplus(model(rows)).sum().backward()
             if dist.get_rank() == 0:
                 guard.withhold_rows({"table": module[0].weight}, update := {"table": np.ones((10, 4), np.float32)})
                 assert np.flatnonzero(update["table"].any(1)).tolist() == [0, 1]
+
+
+def check_unequal_calls(config):
+    model = wrap_module(broadcast_buffers=False)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    with DistributedTrainer(config, model) as trainer:
+        with model.join():
+            trainer.synchronize()
+            take_step(model, optimizer)
+        with model.join():
+            for _ in range(2 + dist.get_rank()):
+                take_step(model, optimizer)
+        trainer.synchronize()
+        if dist.get_rank() == 0:
+            trainer.set_holdout(torch.randn(20, 4), torch.arange(20) < 5)
+        else:
+            with pytest.raises(InputError, match=r"synchronize\(\) and rank 0 set_holdout"):
+                trainer.synchronize()
+
+
+def check_uneven_batches(config):
+    """The rank that has joined fails when the other's process ends."""
+    model, rank = wrap_module(broadcast_buffers=False), dist.get_rank()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    expectation = pytest.raises(RuntimeError) if rank else pytest.raises(InputError, match="run out of batches")
+    with expectation, DistributedTrainer(config, model) as trainer, model.join():
+        for _ in range(4 - 2 * rank):
+            trainer.synchronize()
+            take_step(model, optimizer)
+    os._exit(0)
+
+
+def check_equal_optimizer_state(config):
+    model = wrap_module(broadcast_buffers=False)
+    optimizer = AveragingOptimizer(model.parameters(), 0.1)
+    with DistributedTrainer(config, model) as trainer:
+        for step in range(1, 13):
+            trainer.synchronize(discard_work=step == 8)
+            take_step(model, optimizer)
+            assert_equal_ranks(read_values(model.parameters()))
+            if step % 3 == 0:
+                trainer.submit()
+                trainer.flush()
 
 
 def check_failed_start(config):
@@ -268,6 +313,14 @@ def test_training_without_a_broadcast_is_refused(tmp_path, cluster):
 
 def test_exception_on_one_rank_ends_the_others_calls(tmp_path, cluster):
     calls = [(check_exception_on_one_rank, create_trainer_config(cluster), rank) for rank in range(RANK_COUNT)]
+    torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
+
+
+def test_unequal_calls_raise_and_optimizer_state_stays_equal(tmp_path, cluster):
+    config = create_trainer_config(cluster)
+    calls = [
+        (function, config) for function in (check_unequal_calls, check_equal_optimizer_state, check_uneven_batches)
+    ]
     torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
 
 

@@ -8,7 +8,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
 from volary.codec.layout import Layout
 from volary.trainer.accumulator import WorkAccumulator
-from volary.trainer.pytorch import ModuleParameters, TorchTrainer, load_exported_model, save_initial_model
+from volary.trainer.pytorch import ModuleParameters, TorchTrainer, load_exported_model, mark_public, save_initial_model
 
 pytestmark = pytest.mark.integration
 
@@ -38,7 +38,7 @@ def tensors(tmp_path):
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_training_keeps_the_module_valid(tmp_path, tensors, dtype):
-    module, tokens = Network().to(dtype), torch.arange(10)
+    module, tokens = mark_public(Network()).to(dtype), torch.arange(10)
     optimizer = torch.optim.SGD(module.parameters(), lr=0.1)
     permutation, losses = module.permutation.clone(), []
     with run_cluster(tmp_path, tensors=tensors, parameters=SINGLE_UPDATE) as cluster:

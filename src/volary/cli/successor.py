@@ -30,7 +30,7 @@ from volary.client.download import fetch_genesis
 from volary.client.lineage import UNKNOWN_RULE_VERSION, fetch_first_rule_version, is_version_in_chain
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
-from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.schema import FeatureSchema, normalize_column_name
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema, find_holdout_columns, is_untrained_reference_model
@@ -72,6 +72,8 @@ def create_successor_model(
     roster, chain_id, first_rule_version = run_with_client(
         admin, timeout, lambda client: _fetch_predecessor(client, admin.credentials, exported_version)
     )
+    if roster.privacy and schema is not None:
+        _check_record_dates(export, schema)
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version)
     with report_system_errors():
         paths = create_successor(plan, admin.credentials, roster, chain_id, initial_model)
@@ -98,6 +100,18 @@ async def _fetch_predecessor(
     genesis = await fetch_genesis(client, head)
     first_rule_version = await fetch_first_rule_version(client, head, is_untrained_reference_model(genesis))
     return roster, signed.chain_id, RULE_VERSION if first_rule_version is None else first_rule_version
+
+
+def _check_record_dates(export: Path, schema_path: Path) -> None:
+    """A record's date selects its lifetime. With several timestamp columns, each trainer has to name its own."""
+    old_schema = load_model(export)[0].specification.schema
+    old_columns, columns = old_schema.timestamp_columns, load_new_schema(schema_path, old_schema).timestamp_columns
+    old_keys, keys = ({normalize_column_name(name) for name in names} for names in (old_columns, columns))
+    if len(old_keys) <= 1 and len(keys) <= 1 and keys != old_keys:
+        raise InputError(
+            f"`timestamp_columns` changes from {list(old_columns)} to {list(columns)}, which gives the records other"
+            " dates by default, so they would spend their privacy budget again: keep that column as it is"
+        )
 
 
 def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:

@@ -12,6 +12,8 @@ from numpy.typing import ArrayLike
 from opacus.optimizers import DPOptimizer
 from opacus.validators import ModuleValidator
 
+from volary.integrations.record_independence import IndependenceCheck
+from volary.integrations.waits import FLUSH_TIMEOUT_SECONDS, finish_updates
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.privacy.budget import Claim, compute_start_times
 from volary.privacy.noise import add_gaussian_noise, draw_uniform
@@ -19,6 +21,7 @@ from volary.protocol.errors import InputError
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.pytorch import TorchTrainer
 from volary.trainer.torch_modules import find_tensors
+from volary.trainer.torch_optimizers import reset_optimizer
 
 MAX_STEP_SECONDS = 20.0
 """A trainer must have work when the store asks for it."""
@@ -46,6 +49,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
         *,
         max_grad_norm: float,
         step_seconds: float = 5.0,
+        flush_timeout_seconds: float = FLUSH_TIMEOUT_SECONDS,
     ) -> None:
         """One step spends `step_seconds` of the records' lifetime. The gradient is a sum, with no divisor."""
         if not 0 < step_seconds <= MAX_STEP_SECONDS:
@@ -53,10 +57,14 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
         if not 0 < max_grad_norm < math.inf:
             raise InputError(f"max_grad_norm is {max_grad_norm}, expected a positive number")
         _check_module(module, optimizer)
+        _check_module(trainer.module, optimizer)
+        reset_optimizer(optimizer)  # Its moments may be from training without noise.
         super().__init__(
             optimizer, noise_multiplier=0.0, max_grad_norm=max_grad_norm, expected_batch_size=None, loss_reduction="sum"
         )
         self._trainer, self._step_seconds = trainer, step_seconds
+        self._flush_timeout_seconds = flush_timeout_seconds
+        self._independence_check = IndependenceCheck(torch.nn.ModuleList([trainer.module, module]))
         self._has_claim = self._has_unsent_step = False
         self._row_count, self._step_factor = 0, 1.0
 
@@ -80,9 +88,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
                 start_times = compute_start_times(claim.policy, record_times)
             if not (is_usable := claim.select_records(start_times)).any():
                 if not (start_times > claim.start_time).any():
-                    if self._has_unsent_step:
-                        self._trainer.submit()
-                    self._trainer.flush()
+                    finish_updates(self._trainer, self._has_unsent_step, self._flush_timeout_seconds)
                     return
                 if not is_paused:
                     logger.warning("%s; see docs/privacy.md", claim.describe_pause())
@@ -97,6 +103,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             )
             rows = np.flatnonzero(is_usable & (draw_uniform(len(rates)) <= rates))
             self._has_claim, self._row_count, self._step_factor = True, len(rows), claim.step_factor
+            self._independence_check.start_recording()
             yield torch.from_numpy(rows)
             if self._has_claim:
                 raise InputError(
@@ -105,16 +112,25 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
 
     def step(self, closure: Callable[[], float] | None = None) -> Any:
         """Adam would undo a factor on the gradient, so the claim's factor applies to the learning rates."""
-        with contextlib.ExitStack() as stack:
+        if closure is not None:
+            with torch.enable_grad():
+                closure()
+        if not self._has_claim:
+            raise InputError("optimizer.step() needs a new batch from optimizer.iterate_batches()")
+        self._independence_check.verify_calls()
+        if not self.pre_step():
+            return None
+        with self._trainer.open_private_step(), contextlib.ExitStack() as stack:
             for group in self.param_groups:
+                for parameter in group["params"]:
+                    if not parameter.requires_grad:  # An earlier gradient would have no noise.
+                        parameter.grad = None
                 stack.callback(group.update, lr=group["lr"])
                 group["lr"] = group["lr"] * self._step_factor
-            return super().step(closure)
+            return self.original_optimizer.step()
 
     def clip_and_accumulate(self) -> None:
         """Opacus clips each row of a layer's input, so a record with several rows would exceed `max_grad_norm`."""
-        if not self._has_claim:
-            raise InputError("optimizer.step() needs a new batch from optimizer.iterate_batches()")
         for parameter, gradients in zip(self.params, self.grad_samples, strict=True):
             if len(gradients) != self._row_count:
                 raise InputError(
@@ -139,13 +155,12 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             if self._has_unsent_step and trainer.should_submit():
                 trainer.submit()
                 self._has_unsent_step = False
-            if (claim := trainer.claim_budget(self._step_seconds)) is not None:
+            if (claim := trainer.claim_budget(self._step_seconds, is_step_explicit=True)) is not None:
                 break
             if trainer.stop_event.wait(min(_POLL_SECONDS, self._step_seconds)):
                 raise WaitCancelledError("stop_event was set while the next step was not yet due")
         trainer.synchronize()
         if trainer.discard_count != discard_count:
-            self.state.clear()  # Its moments would bring discarded steps back.
             self._has_unsent_step = False
         return claim
 
@@ -158,7 +173,7 @@ def _convert_times(times: ArrayLike, row_count: int) -> Any:
 
 
 def _check_module(module: torch.nn.Module, optimizer: torch.optim.Optimizer) -> None:
-    """Refuse each tensor that could depend on records in a way that the noise does not cover."""
+    """Refuse what is known before the first batch. The trainer and `IndependenceCheck` verify each step."""
     for name in find_tensors(module).private:
         raise InputError(f"tensor {name!r} is marked private: it may have learned records, which no noise would cover")
     optimized_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
@@ -169,6 +184,3 @@ def _check_module(module: torch.nn.Module, optimizer: torch.optim.Optimizer) -> 
             raise InputError(f"parameter {name!r} has type {parameter.dtype}, whose rounding exceeds max_grad_norm")
     for error in ModuleValidator.validate(module):
         raise InputError(f"the module cannot be trained privately: {error}")
-    for name, layer in module.named_modules():
-        if getattr(layer, "max_norm", None) is not None or getattr(layer, "running_mean", None) is not None:
-            raise InputError(f"layer {name!r} has max_norm or running statistics, which reveal the records it reads")

@@ -1,17 +1,16 @@
 """What the callbacks for Lightning and Hugging Face share: the SDK's loop, driven by the framework's events."""
 
 import contextlib
-import logging
 import os
 from collections.abc import Callable, Iterable
 
 import torch
 
+from volary.integrations.waits import FLUSH_TIMEOUT_SECONDS, finish_updates
 from volary.protocol.errors import InputError
 from volary.trainer.config import TrainerConfig
 from volary.trainer.torch_distributed import DistributedTrainer
-
-logger = logging.getLogger(__name__)
+from volary.trainer.torch_optimizers import reset_optimizer
 
 
 class StepCallback:
@@ -20,7 +19,7 @@ class StepCallback:
         config: TrainerConfig | str | os.PathLike[str],
         *,
         steps_per_update: int = 100,
-        flush_timeout_seconds: float = 120.0,
+        flush_timeout_seconds: float = FLUSH_TIMEOUT_SECONDS,
         configure_trainer: Callable[[DistributedTrainer], object] | None = None,
         is_jump_check_enabled: bool = True,
     ) -> None:
@@ -65,16 +64,13 @@ class StepCallback:
         if trainer.discard_count != self._discard_count:
             self._discard_count, self._step_count = trainer.discard_count, 0
             for optimizer in self._optimizers:
-                optimizer.state.clear()  # Momentum would bring the discarded work back.
+                reset_optimizer(optimizer)  # The trainer sees no compiled step, and a checkpoint may precede the next.
 
     def _finish_training(self) -> None:
         """Send the remaining work, and load the version that has its outcome."""
         if (trainer := self.trainer) is None:
             return
         try:
-            if self._step_count:
-                trainer.submit()
-            if trainer.flush(self._flush_timeout_seconds) is None:
-                logger.warning("the last update has no outcome yet, so the module may hold no exact version")
+            finish_updates(trainer, self._step_count > 0, self._flush_timeout_seconds)
         finally:
             self.close()

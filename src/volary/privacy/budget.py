@@ -74,6 +74,12 @@ class Ledger(msgspec.Struct, frozen=True):
     def skip_time(self, time: float) -> Self:
         return msgspec.structs.replace(self, spent_time=max(self.spent_time, time))
 
+    def merge_copy(self, copy: "Ledger") -> Self:
+        """`copy` may be of another model, whose sequence numbers are unrelated. The later claim has the policy."""
+        earlier, later = (self, copy) if self.spent_time < copy.spent_time else (copy, self)
+        settings = later.time_settings | earlier.time_settings
+        return msgspec.structs.replace(self, policy=later.policy, spent_time=later.spent_time, time_settings=settings)
+
     def claim_time(self, now: float, seconds: float | None = None) -> tuple[Self, Claim | None]:
         """Claim `seconds`, or all unspent time. The claim is None if that much has not passed."""
         start_time = max(self.spent_time, now - max(MAX_CLAIM_SECONDS, seconds or 0))

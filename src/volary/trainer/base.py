@@ -341,7 +341,7 @@ class BaseTrainer:
         values_to_load = model.values if version >= rebased_version else None
         with self._write_parameters():
             with self._accumulator.collect_work(values_to_load, RESIDUAL_DECAY) as values:
-                self._parameters.filter_update(model.layout, values)
+                self._filter_update(values)
                 draft = UpdateDraft(model.layout, values, model.values, *limits, status.density)
                 payload, base_version = (self._encoder or encode_draft)(draft)
                 try:
@@ -353,6 +353,9 @@ class BaseTrainer:
             if values_to_load is not None:
                 self._record_version(version)
         return update_id
+
+    def _filter_update(self, values: FloatArray) -> None:
+        self._parameters.filter_update(self._model.layout, values)
 
     def _restore_unmerged_work(self, status: StoreStatus) -> None:
         """Restored work keeps its base. Older work is dropped, since it would make the next update too stale."""

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -65,6 +65,10 @@ class ParameterAdapter(ABC):
     def read_entries(self, entries: Mapping[str, slice]) -> PendingValues:
         """Return a concatenated copy of a slice of each named tensor's values, in row-major order."""
         return ReadyValues(np.concatenate([self.read_tensor(name).flat[part] for name, part in entries.items()]))
+
+    def list_filtered_names(self) -> Collection[str]:
+        """Return the tensors of which `filter_update` may zero entries."""
+        return ()
 
     def filter_update(self, layout: Layout, values: FloatArray) -> None:  # noqa: B027
         """Zero the entries of the flat `values` that must not leave the trainer. The parameters still hold the work."""

@@ -3,7 +3,8 @@
 import contextlib
 import fcntl
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from pathlib import Path
 
 import msgspec
 
@@ -28,20 +29,36 @@ class PrivacyRequiredError(InputError):
 
 def has_local_policy(config: TrainerConfig) -> bool:
     """Return whether a policy applies, whatever the roster says."""
-    return config.privacy is not None or (config.state_directory / LEDGER_FILE_NAME).exists()
+    return config.privacy is not None or any(path.exists() for path in get_ledger_paths(config))
+
+
+def get_ledger_paths(config: TrainerConfig) -> tuple[Path, Path]:
+    """Return the ledger, and its copy beside the key. A successor model has the key, but another state directory."""
+    key_path = config.credentials.private_key
+    return config.state_directory / LEDGER_FILE_NAME, key_path.with_name(f"{key_path.stem}.{LEDGER_FILE_NAME}")
 
 
 class PrivacyBudget:
     """For the user's thread, while the trainer is open. No time before `now` can be claimed."""
 
-    def __init__(self, config: TrainerConfig, shared: SharedState, now: float) -> None:
+    def __init__(
+        self, config: TrainerConfig, shared: SharedState, now: float, fetch_store_time: Callable[[], float]
+    ) -> None:
         self._configured_policy, self._key_path, self._shared = config.privacy, config.credentials.private_key, shared
-        self._path = shared.directory.path / LEDGER_FILE_NAME
-        self._ledger = self._load_ledger()
+        self._fetch_store_time = fetch_store_time
+        self._path, self._copy_path = get_ledger_paths(config)
+        self._ledger, copy = _load_ledger(self._path), _load_ledger(self._copy_path)
+        self._source_path = self._path if copy is None else self._copy_path
+        """The file that errors name."""
+        if copy is not None:
+            self._ledger = (self._ledger or Ledger(copy.policy)).merge_copy(copy)
+        has_private_past = self._ledger is not None or shared.directory.read_private_payload_hash() is not None
+        self._is_first_use = shared.is_directory_current and not has_private_past
+        """If so, the trainer's own earlier updates have spent no budget."""
         self._known_sequence = self._ledger.last_sequence if self._ledger else 0
         self._known_conflict_count = 0
         self._time_settings = dict(self._ledger.time_settings) if self._ledger else {}
-        self._is_started = self._has_claimed = self._is_clock_behind = False
+        self._is_started = self._has_claimed = self._is_clock_behind = self._has_copy_failed = False
         self._resources = contextlib.ExitStack()
         self._lock_time: float | None = None
         if self.get_policy() is not None:
@@ -69,8 +86,8 @@ class PrivacyBudget:
             )
         if policy and spent and not policy.can_replace(spent):
             raise InputError(
-                f"the privacy policy would spend the budget of {self._path} again: set `privacy` to the policy in that"
-                " file, or to one that differs only by a lower epsilon or delta"
+                f"the privacy policy would spend the budget of {self._source_path} again: set `privacy` to the policy"
+                " in that file, or to one that differs only by a lower epsilon or delta"
             )
         return policy
 
@@ -79,8 +96,8 @@ class PrivacyBudget:
         for name, value in settings.items():
             if (pinned_value := self._time_settings.get(name, value)) != value:
                 raise InputError(
-                    f"`{name}` is {value!r}, but {self._path} has {pinned_value!r}: records with other dates would"
-                    " spend their privacy budget again, so restore that value"
+                    f"`{name}` is {value!r}, but {self._source_path} has {pinned_value!r}: records with other dates"
+                    " would spend their privacy budget again, so restore that value"
                 )
         self._time_settings |= settings
 
@@ -88,26 +105,28 @@ class PrivacyBudget:
         """Return whether unsent work must be discarded: it is not private, or another process may have spent its time.
 
         An update that neither the ledger nor this process knows proves a restored or copied directory. Its clock may
-        be as old, so the time of the head counts too.
+        be as old, so the time of the head counts too, as far as a majority of the replicas confirms it.
         """
         shared, policy = self._shared, self.get_policy()
         if policy is None:
             raise InputError("no privacy policy applies: set `privacy` in the trainer's configuration")
         ledger = msgspec.structs.replace(self._ledger or Ledger(policy), policy=policy).skip_time(self._lock_key(now))
-        head, was_started, self._is_started = shared.head, self._is_started, True
-        shared.is_work_private = True
+        head, was_started = shared.head, self._is_started
         sequence, conflict_count = head.response.last_sequence, shared.conflict_count
         if was_started:
             is_foreign = sequence != self._known_sequence and sequence > self._get_own_sequence()
             is_foreign |= self._has_claimed and conflict_count > self._known_conflict_count
         else:
-            is_foreign = sequence > self._known_sequence
-        self._known_sequence, self._known_conflict_count = sequence, conflict_count
+            is_foreign = sequence > (self._get_own_sequence() if self._is_first_use else self._known_sequence)
         if is_foreign:
+            end_time = now + was_started * STANDBY_SECONDS
+            if head.manifest.seal and head.manifest.seal.time > end_time:  # It is one replica's word.
+                end_time = max(end_time, min(head.manifest.seal.time, self._fetch_store_time()))
             if was_started and ledger.spent_time <= now:
                 logger.error("another process submits with this certificate, so this one pauses until that one stops")
-            seal_time = head.manifest.seal.time if head.manifest.seal else now
-            ledger = ledger.skip_time(max(now + was_started * STANDBY_SECONDS, seal_time))
+            ledger = ledger.skip_time(end_time)
+        self._known_sequence, self._known_conflict_count = sequence, conflict_count
+        self._is_started = shared.is_work_private = True
         self._ledger = ledger
         return is_foreign or not was_started
 
@@ -128,7 +147,18 @@ class PrivacyBudget:
                 write_file_atomically(self._path, msgspec.json.encode(self._ledger))
             except OSError as error:
                 raise VolaryError(f"cannot save the privacy budget to {self._path}: {error}") from error
+            self._save_copy()
         return claim
+
+    def _save_copy(self) -> None:
+        """The key's directory may be read-only, as a mounted secret is."""
+        try:
+            write_file_atomically(self._copy_path, msgspec.json.encode(self._ledger))
+        except OSError as error:
+            if not self._has_copy_failed:
+                message = "cannot write %s, so copy %s to the state directory of a successor model yourself: %s"
+                logger.warning(message, self._copy_path, self._path, error)
+            self._has_copy_failed = True
 
     def _lock_key(self, now: float) -> float:
         """Return since when this process has the lock. Copied state directories and other models share the key file."""
@@ -152,10 +182,11 @@ class PrivacyBudget:
         outbox = self._shared.outbox
         return max(outbox.header.sequence if outbox else 0, self._shared.last_sequence)
 
-    def _load_ledger(self) -> Ledger | None:
-        data = read_file_if_readable(self._path)
-        try:
-            return None if data is None else msgspec.json.decode(data, type=Ledger)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            logger.warning("ignoring the damaged file %s, which gives no budget back: %s", self._path, error)
-            return None
+
+def _load_ledger(path: Path) -> Ledger | None:
+    data = read_file_if_readable(path)
+    try:
+        return None if data is None else msgspec.json.decode(data, type=Ledger)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        logger.warning("ignoring the damaged file %s, which gives no budget back: %s", path, error)
+        return None

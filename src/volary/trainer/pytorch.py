@@ -4,10 +4,11 @@ A version determines every tensor of a module's `state_dict` that can affect its
 A running variance is held as its logarithm, so that no merge can make it negative.
 """
 
+import contextlib
 import logging
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -31,7 +32,7 @@ from volary.trainer.parameters import ParameterAdapter, PendingValues
 from volary.trainer.torch_broadcasts import ADVICE, BroadcastCheck, install_broadcast_check
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
 from volary.trainer.torch_eager import call_uncompiled
-from volary.trainer.torch_hooks import install_hooks
+from volary.trainer.torch_hooks import install_hooks, observe_steps, track_optimizers
 from volary.trainer.torch_modules import (
     PRIVATE_ATTRIBUTE,
     PUBLIC_ATTRIBUTE,
@@ -45,6 +46,7 @@ from volary.trainer.torch_modules import (
     suspend_buffer_broadcast,
     use_evaluation_mode,
 )
+from volary.trainer.torch_optimizers import OptimizerTracker
 from volary.trainer.torch_support import CategoryGuard
 from volary.trainer.torch_transfers import TensorReader
 from volary.trainer.trainer import Trainer
@@ -71,7 +73,7 @@ class ModuleParameters(ParameterAdapter):
         self.separated_hashes: dict[str, tuple[torch.dtype, str]] = {}
         """Of the tensors that shared memory, after the last write outside `preserve_values`."""
         self._placeholders: dict[str, torch.Tensor] = {}
-        """Receive the layout's running statistics that are local in this module. Training never changes them."""
+        """Receive the layout's running statistics and loss buffers that are local here. They never train."""
         buffers = find_tensors(module).buffers
         self._global_names = {name: name + STATE_SUFFIX for name, buffer in buffers.items() if not is_constant(buffer)}
         """By name in the module: the shared buffers, and trained tensors that the consortium names differently."""
@@ -133,6 +135,10 @@ class ModuleParameters(ParameterAdapter):
             self.separated_hashes[name] = tensor.dtype, tensor_hash
         self.recompute_dependents(name)
 
+    def list_filtered_names(self) -> Collection[str]:
+        guarded_ids = set(map(id, self.guard.list_guarded_tensors()))
+        return [name for name, tensor in self._tensors.items() if id(tensor) in guarded_ids]
+
     def filter_update(self, layout: Layout, values: FloatArray) -> None:
         self.guard.withhold_rows(self._tensors, layout.split(values))
 
@@ -184,11 +190,13 @@ class ModuleParameters(ParameterAdapter):
         self._global_names = {name: name + STATE_SUFFIX for name in found.buffers if name + STATE_SUFFIX in names}
         for name in found.trained.keys() - names:
             self._global_names[name] = aliases.pop(remove_wrapper_names(name), name)
-        local_keys, shapes = set(map(remove_wrapper_names, found.local_statistics)), dict(layout.tensor_shapes)
+        local_keys, shapes = set(map(remove_wrapper_names, found.local_names)), dict(layout.tensor_shapes)
         local_names = sorted(aliases[key] for key in local_keys & aliases.keys())
         self._placeholders = {name: torch.from_numpy(np.zeros(shapes[name], np.float32)) for name in local_names}
         if local_names:
-            logger.warning("the consortium shares %s, but persistent=False keeps them local here", local_names)
+            logger.warning(
+                "the consortium shares %s, but they stay local here, as a loss's or with persistent=False", local_names
+            )
 
     def _find_tensors(self) -> None:
         """Look the tensors up again, because `Module.to` and assignments replace buffers."""
@@ -199,7 +207,10 @@ class ModuleParameters(ParameterAdapter):
 
 
 class TorchTrainer(Trainer):
-    """A `Trainer` for `module`. Call its methods between optimizer steps; the optimizer's state stays local."""
+    """A `Trainer` for `module`. Call its methods between optimizer steps. The optimizer's state stays local.
+
+    That state is reset after a discard, and any copies of the weights in it follow each new version.
+    """
 
     def __init__(
         self,
@@ -212,6 +223,8 @@ class TorchTrainer(Trainer):
         self._module, self._module_parameters = module, ModuleParameters(module)
         self._broadcast_check: BroadcastCheck | None = None
         self._guard = self._module_parameters.guard
+        self._optimizer_tracker = OptimizerTracker(module)
+        self._stepped_optimizer_ids: set[int] = set()
         self._score: ScoreFunction | None = None
         super().__init__(config, self._module_parameters, observer, is_jump_check_enabled=is_jump_check_enabled)
 
@@ -222,8 +235,8 @@ class TorchTrainer(Trainer):
         super().__enter__()
         try:
             self._module_parameters.load_application(self.genesis.application)
-            self._resources.callback(self._guard.close)
             self._guard.install_hooks()
+            self._track_optimizers()
             if self._jump_check is not None:
                 self._resources.enter_context(install_hooks(self._module, self._jump_check))
             if has_other_ranks:
@@ -233,9 +246,37 @@ class TorchTrainer(Trainer):
             raise
         return self
 
-    def claim_budget(self, seconds: float | None = None) -> Claim | None:
+    @property
+    def module(self) -> torch.nn.Module:
+        return self._module
+
+    def _start_private_work(self) -> None:
         self._guard.close()  # The rows that it selects depend on the records.
-        return super().claim_budget(seconds)
+        super()._start_private_work()
+        self._resources.enter_context(observe_steps(self._limit_private_steps))
+
+    def claim_budget(self, seconds: float | None = None, *, is_step_explicit: bool = False) -> Claim | None:
+        if (claim := super().claim_budget(seconds, is_step_explicit=is_step_explicit)) is not None:
+            self._stepped_optimizer_ids.clear()
+        return claim
+
+    def _limit_private_steps(self, optimizer: torch.optim.Optimizer) -> None:
+        """A claim covers one step of each optimizer."""
+        if (check := self._claim_check) is not None and check.is_step_open:
+            if id(optimizer) in self._stepped_optimizer_ids:
+                check.observe_changes()
+            self._stepped_optimizer_ids.add(id(optimizer))
+
+    def _track_optimizers(self) -> None:
+        self._optimizer_tracker = OptimizerTracker(self._module)
+        self._optimizer_tracker.discard_count = self._get_status().rollback_version
+        self._resources.enter_context(track_optimizers(self._optimizer_tracker))
+
+    @contextlib.contextmanager
+    def _write_parameters(self) -> Iterator[None]:
+        self._optimizer_tracker.begin_write()
+        with super()._write_parameters():
+            yield
 
     def _has_unsynchronized_ranks(self) -> bool:
         return is_distributed()
@@ -247,11 +288,13 @@ class TorchTrainer(Trainer):
 
     def _stop_work(self) -> None:
         super()._stop_work()
+        self._guard.close()
         self._broadcast_check = None
         self._module_parameters.reader.release_memory()
 
     def _discard_work(self, discard: Discard, status: StoreStatus) -> None:
         self._module_parameters.separated_hashes.clear()
+        self._optimizer_tracker.discard_count += 1
         super()._discard_work(discard, status)
 
     def set_holdout(
@@ -289,7 +332,7 @@ class TorchTrainer(Trainer):
         if self.defence.has_triggers:
             arrays = self.defence.augment_arrays(list(map(convert_to_array, parts)), convert_to_array(labels))
             tensors = tuple(torch.from_numpy(array).to(part) for array, part in zip(arrays, parts, strict=True))
-        if self._guard.has_tables:
+        if self._guard.is_observing:
             self._guard.observer.announce_batch(self._score or remove_wrappers(self._module), parts, tensors, labels)
         return tensors if isinstance(features, tuple) else tensors[0]
 

@@ -13,7 +13,6 @@ import numpy as np
 
 from volary.client.download import LocalModel, fetch_genesis
 from volary.client.relay import Relay
-from volary.client.store_client import StoreClient
 from volary.event_loop import create_event_loop
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
@@ -24,6 +23,7 @@ from volary.trainer.events import Observer, ReadEvent
 from volary.trainer.follower import ModelFollower, convert_missing_blob, follow_head, follow_roster
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.privacy import has_local_policy
+from volary.trainer.replica_clocks import ClockReadingClient
 from volary.trainer.sender import UpdateSender
 from volary.trainer.shared import SharedState
 from volary.trainer.signals import defer_signals
@@ -60,7 +60,8 @@ class Session:
         self._stop_requested = asyncio.Event()
         self._resources = contextlib.ExitStack()
         """The user's thread needs them until `stop`, also after an error of the background thread."""
-        self.shared = SharedState(_create_client(config, directory), directory, observer, reporter.health)
+        self._client = _create_client(config, directory)
+        self.shared = SharedState(self._client, directory, observer, reporter.health)
         self.shared.has_local_policy = has_local_policy(config)
 
     def start(self, parameters: ParameterAdapter) -> None:
@@ -111,6 +112,14 @@ class Session:
                 return False
             with contextlib.suppress(queue.Empty):
                 self.shared.notifications.get(timeout=min(end_time - now, _CALL_TIMEOUT_SECONDS))
+
+    def fetch_majority_time(self) -> float:
+        """Raises UnavailableError unless a majority of the replicas answers."""
+        self.raise_background_error()
+        future = asyncio.run_coroutine_threadsafe(self._client.fetch_majority_time(), self._loop)
+        future.add_done_callback(lambda _: self.shared.notifications.put(None))
+        self.wait_until(future.done)
+        return future.result()
 
     def _call_in_loop(self, callback: Callable[[], None]) -> None:
         with contextlib.suppress(RuntimeError):
@@ -176,7 +185,7 @@ class Session:
         # Saved work belongs to one sequence number, and the store accepts one update for each.
         run_id = directory.record.run_id
         if directory.record.witness.head is None or not await self._is_known_sequence(head.response.last_sequence):
-            run_id = None
+            run_id, shared.is_directory_current = None, False
             directory.discard_residual()  # Before the record is saved, after which the directory counts as current.
         shared.last_sequence = head.response.last_sequence
         shared.version_mark = VersionMark(self._config.credentials.certificate.read_bytes(), run_id, head.head.version)
@@ -223,10 +232,10 @@ class Session:
         return error
 
 
-def _create_client(config: TrainerConfig, directory: StateDirectory) -> StoreClient:
+def _create_client(config: TrainerConfig, directory: StateDirectory) -> ClockReadingClient:
     timeout = min(_CALL_TIMEOUT_SECONDS, config.timeout_seconds / 4)
     try:
-        client = StoreClient(config, timeout, directory.record.witness)
+        client = ClockReadingClient(config, timeout, directory.record.witness)
     except IntegrityError as error:
         raise directory.create_owner_error(f"another consortium: {error}") from error
     client.replace_replica_list(directory.record.get_replica_list(), directory.read_roster())

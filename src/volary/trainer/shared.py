@@ -48,6 +48,8 @@ class SharedState:
         """The updates whose sequence number another process had used. It rises before the outbox is cleared."""
         self.unmerged_payloads: deque[UnmergedPayload] = deque()
         """Work that returns to the residual at the user's next call."""
+        self.is_directory_current = True
+        """Whether the state directory knew the trainer's last update when the session started."""
         self.has_local_policy = False
         """Whether the configuration or a ledger has a privacy policy."""
         self.is_work_private = False

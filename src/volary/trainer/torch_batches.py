@@ -1,7 +1,7 @@
 """Observes the training batches of a PyTorch loop.
 
 One hook of the process sees each call of a module that holds a watched tensor and returns scores. The labels come from
-`announce_batch`, a keyword `labels`, or the backward pass, since a loss falls as the score of a fraud rises.
+`announce_batch`, a keyword `labels`, or the gradients of the backward pass, which `torch_labels` verifies.
 No module is changed, unless the loop bypasses the hook by calling `forward`.
 """
 
@@ -10,7 +10,7 @@ import functools
 import warnings
 from collections import UserDict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, is_dataclass
+from dataclasses import dataclass, is_dataclass, replace
 from types import MethodType, SimpleNamespace
 from typing import Any, cast
 
@@ -38,6 +38,11 @@ class ObservedBatch:
     """Equal for all draws of one record."""
     signs: torch.Tensor | None = None
     """Negative for a fraud, and positive for a legitimate record."""
+    scores: torch.Tensor | None = None
+    gradients: torch.Tensor | None = None
+    """Of the loss by `scores`, if `signs` are unknown."""
+    label_problem: str | None = None
+    """Why the batch's labels cannot be known."""
     is_announced: bool = False
     """The labels are known, so they do not depend on which output is the fraud score."""
     is_superseded: bool = False
@@ -77,10 +82,14 @@ class BatchObserver:
         self._announced_batch: ObservedBatch | None = None
         self._last_function: Callable[..., Any] | None = None
         self._wrappers = contextlib.ExitStack()
-        self.is_paused = self._has_wrappers = False
+        self.is_paused = self._has_wrappers = self._has_announcements = False
 
     def watch_tensors(self, tensors: Iterable[torch.Tensor]) -> None:
         _observers.update(dict.fromkeys(map(id, tensors), self))
+        _update_hook()
+
+    def ignore_tensor(self, tensor: torch.Tensor) -> None:
+        _observers.pop(id(tensor), None)
         _update_hook()
 
     def wrap_forward_methods(self, root: torch.nn.Module) -> bool:
@@ -106,6 +115,7 @@ class BatchObserver:
         self.flush_announcement()
         if _needs_other_ranks(function):
             return
+        self._has_announcements = True
         self._announced_batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
         self._announced_batch.signs, self._announced_batch.is_announced = _convert_to_signs(labels), True
 
@@ -114,8 +124,9 @@ class BatchObserver:
             self._announced_batch = None
             self._add_batch(batch)
 
-    def observe_call(self, module: torch.nn.Module, arguments: Any, keywords: Any, scores: torch.Tensor) -> None:
-        tensors = [leaf for leaf in tree_leaves(_wrap_objects((arguments, keywords))) if has_records(leaf)]
+    def observe_call(self, module: torch.nn.Module, arguments: Any, keywords: Any, heads: list[torch.Tensor]) -> None:
+        scores = heads[0]
+        tensors = list_record_tensors((arguments, keywords))
         if not tensors or any(tensor.layout != torch.strided or len(tensor) != len(scores) for tensor in tensors):
             return
         if _needs_other_ranks(module := remove_wrappers(module)):
@@ -125,8 +136,12 @@ class BatchObserver:
         self._recent_batches.append(batch := _create_batch(module, arguments, keywords, hash_records(tensors)))
         if has_records(labels := keywords.get("labels")) and labels.numel() == len(scores):
             # Such a module computes its loss itself, perhaps not from the tensor that it returns.
-            self._record_labels(batch, _convert_to_signs(labels))
+            batch.signs = torch.where((labels == 0) | (labels == 1), 1 - 2 * labels.float(), torch.nan).flatten()
+            self._record_labels(batch, batch.signs)
         else:
+            batch.scores = scores.detach().clone()
+            if sum(len(head) == len(scores) for head in heads) > 1:
+                batch.label_problem = "the module returns several scores for each record"
             scores.register_hook(functools.partial(self._record_labels, batch))  # type: ignore[no-untyped-call]
 
     def close(self) -> None:
@@ -135,7 +150,8 @@ class BatchObserver:
         _update_hook()
         self._wrappers.close()
         self._recent_batches.clear()
-        self._announced_batch, self._last_function, self._has_wrappers = None, None, False
+        self._announced_batch = self._last_function = None
+        self._has_wrappers = self._has_announcements = False
 
     def _record_labels(self, batch: ObservedBatch, gradients: torch.Tensor | None) -> None:
         self._recent_batches.clear()
@@ -143,9 +159,11 @@ class BatchObserver:
             return
         if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
             batch.hashes, batch.signs, self._announced_batch = announced.hashes, announced.signs, None
-            batch.is_announced = True
-        else:
-            batch.signs = compute_log_odds(gradients.detach())
+            batch.is_announced, batch.label_problem = True, None
+        elif self._has_announcements:  # Such as a second pass over an announced batch.
+            return
+        elif batch.signs is None:
+            batch = replace(batch, gradients=gradients.detach().clone())
         self._last_function = batch.function
         self._add_batch(batch)
 
@@ -197,7 +215,7 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
         return
     *keywords, output = keywords_and_output
     if (heads := list_scores(output)) and (observer := _find_observer(module)) and not observer.is_paused:
-        observer.observe_call(module, arguments, keywords[0] if keywords else {}, heads[0])
+        observer.observe_call(module, arguments, keywords[0] if keywords else {}, heads)
 
 
 def is_eager() -> bool:
@@ -214,13 +232,18 @@ def list_scores(output: Any) -> list[torch.Tensor]:
     return [value for value in values if value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,))]
 
 
-def compute_log_odds(scores: torch.Tensor) -> torch.Tensor:
-    columns = scores.unsqueeze(-1).flatten(1)
-    return columns[:, 0] if columns.shape[1] == 1 else columns[:, 1] - columns[:, 0]
-
-
 def has_records(leaf: Any) -> bool:
     return isinstance(leaf, torch.Tensor) and leaf.ndim > 0
+
+
+def list_record_tensors(tree: Any) -> list[torch.Tensor]:
+    return list(filter(has_records, tree_leaves(_wrap_objects(tree))))
+
+
+def copy_arguments(arguments: Any, keywords: Any) -> tuple[list[Any], TreeSpec]:
+    """Return the flattened arguments. A loop may write the next batch into the memory of their tensors."""
+    leaves, structure = tree_flatten(_wrap_objects((arguments, keywords)))
+    return [leaf.detach().clone() if isinstance(leaf, torch.Tensor) else leaf for leaf in leaves], structure
 
 
 def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
@@ -243,7 +266,4 @@ def _needs_other_ranks(function: Callable[..., Any]) -> bool:
 
 
 def _create_batch(function: Callable[..., Any], arguments: Any, keywords: Any, hashes: torch.Tensor) -> ObservedBatch:
-    """It copies the tensors, since a loop may write the next batch into the same memory."""
-    leaves, structure = tree_flatten(_wrap_objects((arguments, keywords)))
-    copies = [leaf.detach().clone() if isinstance(leaf, torch.Tensor) else leaf for leaf in leaves]
-    return ObservedBatch(function, copies, structure, hashes)
+    return ObservedBatch(function, *copy_arguments(arguments, keywords), hashes)

@@ -8,11 +8,14 @@ import contextlib
 import datetime
 import functools
 import os
-from collections.abc import Callable
+import weakref
+from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any, NamedTuple, Self, TypeVar
 
 import torch
 import torch.distributed as dist
+from torch.distributed.algorithms.join import JoinHook
+from torch.nn.parallel import DistributedDataParallel
 
 from volary.evaluation.holdout import ScoreFunction
 from volary.protocol.errors import InputError, RefusalError, VolaryError
@@ -21,7 +24,9 @@ from volary.protocol.messages import Outcome
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
 from volary.trainer.pytorch import TorchTrainer, is_distributed
+from volary.trainer.torch_hooks import track_optimizers
 from volary.trainer.torch_modules import remove_distributed_wrapper, separate_elements
+from volary.trainer.torch_optimizers import OptimizerTracker
 
 T = TypeVar("T")
 
@@ -38,14 +43,30 @@ class _Reply(NamedTuple):
     discard_count: int = 0
     has_pending_update: bool = False
     trainer_count: int = 0
+    rollback_version: int = 0
+    call_name: str = ""
 
 
 class _RankZeroTrainer(TorchTrainer):
     write_count = 0
+    on_write: Callable[[], None]
 
     def _has_unsynchronized_ranks(self) -> bool:
         """`DistributedTrainer` copies each write to the other ranks."""
         return False
+
+    def _track_optimizers(self) -> None:
+        """`DistributedTrainer` does that on every rank."""
+
+    @contextlib.contextmanager
+    def _write_parameters(self) -> Iterator[None]:
+        self.on_write()
+        with super()._write_parameters():
+            yield
+
+    @property
+    def rollback_version(self) -> int:
+        return self._connection.get_last_status().rollback_version
 
     def _record_version(self, version: int) -> None:
         super()._record_version(version)
@@ -74,19 +95,26 @@ class DistributedTrainer:
         self._group: Any = None
         """Carries the replies through main memory, so that a call does not wait for a GPU."""
         self._reply = _Reply()
+        self._join_hooks = weakref.WeakKeyDictionary[JoinHook, DistributedDataParallel]()
         self._is_open = False
 
     def __enter__(self) -> Self:
         def open_trainer() -> None:
             self._trainer = stack.enter_context(self._create_trainer())
+            self._trainer.on_write = self._optimizer_tracker.begin_write
 
         with contextlib.ExitStack() as stack:
             if is_distributed():
                 self._group = dist.new_group(timeout=_CALL_TIMEOUT, backend="gloo")
+                for part in self._module.modules():
+                    if isinstance(part, DistributedDataParallel):
+                        stack.enter_context(_observe_joins(part, self._join_hooks))
             self._is_rank_zero = self._group is None or dist.get_rank() == 0
             self._reply, self._is_open = _Reply(), True
             stack.callback(self._reset_session)
-            self._call_rank_zero(open_trainer)
+            self._optimizer_tracker = OptimizerTracker(self._module)
+            stack.enter_context(track_optimizers(self._optimizer_tracker))
+            self._call_rank_zero("__enter__", open_trainer)
             self._resources = stack.pop_all()
         return self
 
@@ -111,19 +139,19 @@ class DistributedTrainer:
         return self._reply.trainer_count
 
     def synchronize(self, discard_work: bool = False) -> int:
-        return self._call_rank_zero(lambda: self._get_trainer().synchronize(discard_work))
+        return self._call_rank_zero("synchronize", lambda: self._get_trainer().synchronize(discard_work))
 
     def should_submit(self) -> bool:
-        return self._call_rank_zero(lambda: self._get_trainer().should_submit())
+        return self._call_rank_zero("should_submit", lambda: self._get_trainer().should_submit())
 
     def wait_for_signal(self, timeout: float) -> bool:
-        return self._call_rank_zero(lambda: self._get_trainer().wait_for_signal(timeout))
+        return self._call_rank_zero("wait_for_signal", lambda: self._get_trainer().wait_for_signal(timeout))
 
     def submit(self) -> str | None:
-        return self._call_rank_zero(lambda: self._get_trainer().submit())
+        return self._call_rank_zero("submit", lambda: self._get_trainer().submit())
 
     def flush(self, timeout: float | None = None) -> Outcome | None:
-        return self._call_rank_zero(lambda: self._get_trainer().flush(timeout))
+        return self._call_rank_zero("flush", lambda: self._get_trainer().flush(timeout))
 
     def set_holdout(
         self,
@@ -136,7 +164,8 @@ class DistributedTrainer:
     ) -> None:
         """Only rank 0's arguments are used."""
         self._call_rank_zero(
-            lambda: self._get_trainer().set_holdout(features, labels, score, legitimate_weight, split=split)
+            "set_holdout",
+            lambda: self._get_trainer().set_holdout(features, labels, score, legitimate_weight, split=split),
         )
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
@@ -152,24 +181,35 @@ class DistributedTrainer:
             dist.destroy_process_group(self._group)
         self._trainer, self._group, self._is_open = None, None, False
 
-    def _call_rank_zero(self, function: Callable[[], T]) -> T:
+    def _call_rank_zero(self, name: str, function: Callable[[], T]) -> T:
         if not self._is_open:
             raise InputError("the trainer is not open: use it in a `with DistributedTrainer(...) as trainer:` block")
+        if (wrapper := next(iter(self._join_hooks.values()), None)) is not None and _has_joined_rank(wrapper):
+            raise InputError(
+                f"{name}() needs all ranks, but one has run out of batches inside DistributedDataParallel.join(): give"
+                " all ranks the same number of batches, as DistributedSampler does"
+            )
         result, error, replies = None, None, [self._reply]
         if self._is_rank_zero:
             try:
                 result = function()
             except Exception as raised:
                 error = raised
-            replies = [self._create_reply(result, error)]
+            replies = [self._create_reply(result, error)._replace(call_name=name)]
         if self._group is not None:
             try:
                 dist.broadcast_object_list(replies, 0, self._group)
             except RuntimeError as cause:
                 raise VolaryError("another rank has closed its DistributedTrainer or has ended") from error or cause
+            if replies[0].call_name != name:
+                raise InputError(
+                    f"this rank called {name}() and rank 0 {replies[0].call_name}(): make the same calls on all ranks"
+                )
             if replies[0].write_count != self._reply.write_count:
+                self._optimizer_tracker.begin_write()
                 broadcast_tensors(remove_distributed_wrapper(self._module))
         self._reply = reply = replies[0]
+        self._optimizer_tracker.discard_count = reply.discard_count + reply.rollback_version
         if reply.error is not None:
             raise error or reply.error[0](*reply.error[1])
         return reply.result  # type: ignore[no-any-return]
@@ -184,7 +224,32 @@ class DistributedTrainer:
         if (trainer := self._trainer) is None:
             return _Reply(result, description)
         properties = trainer.version, trainer.discard_count, trainer.has_pending_update, trainer.trainer_count
-        return _Reply(result, description, trainer.write_count, *properties)
+        return _Reply(result, description, trainer.write_count, *properties, trainer.rollback_version)
+
+
+@contextlib.contextmanager
+def _observe_joins(
+    wrapper: DistributedDataParallel, hooks: MutableMapping[JoinHook, DistributedDataParallel]
+) -> Iterator[None]:
+    """Only a `Join` refers to the hook that it has requested, so the weak `hooks` is empty outside of one."""
+
+    def create_hook(**options: Any) -> JoinHook:
+        hook: JoinHook = type(wrapper).join_hook(wrapper, **options)  # type: ignore[no-untyped-call]
+        hooks[hook] = wrapper
+        return hook
+
+    vars(wrapper)["join_hook"] = create_hook
+    try:
+        yield
+    finally:
+        del vars(wrapper)["join_hook"]
+
+
+def _has_joined_rank(wrapper: DistributedDataParallel) -> bool:
+    """A rank that has joined waits in this collective, to which it adds 0."""
+    active_count = torch.ones(1, device=wrapper.join_device)
+    dist.all_reduce(active_count, group=wrapper.join_process_group)
+    return bool(active_count.item() < wrapper.join_process_group.size())
 
 
 def broadcast_tensors(module: torch.nn.Module) -> None:

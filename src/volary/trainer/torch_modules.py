@@ -9,10 +9,12 @@ from types import SimpleNamespace
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.nn.modules.loss import _Loss
 from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.nn.utils.parametrize import ParametrizationList
 from torch.nn.utils.spectral_norm import SpectralNorm
 
+from volary.codec.layout import STATE_SUFFIX
 from volary.protocol.errors import InputError
 
 LOG_VARIANCE_NAME = "running_log_var"
@@ -34,8 +36,8 @@ class ModuleTensors:
 
     trained: dict[str, torch.Tensor] = field(default_factory=dict)
     """Floating-point parameters, and the persistent running statistics of normalization layers."""
-    local_statistics: set[str] = field(default_factory=set)
-    """The names that the running statistics with `persistent=False` would have in `trained`."""
+    local_names: set[str] = field(default_factory=set)
+    """The names that a layout would have for running statistics with `persistent=False`, and for a loss's buffers."""
     buffers: dict[str, torch.Tensor] = field(default_factory=dict)
     """The other tensors of `state_dict`, except `num_batches_tracked` and the vectors of spectral normalization."""
     private: dict[str, torch.Tensor] = field(default_factory=dict)
@@ -74,7 +76,9 @@ def find_tensors(root: torch.nn.Module) -> ModuleTensors:
             _check_tensor(prefix + name, tensor, is_parameter)
             if not is_parameter and name in module._non_persistent_buffers_set:
                 if name in _STATISTIC_NAMES:
-                    found.local_statistics.add(prefix + _STATISTIC_NAMES[name])
+                    found.local_names.add(prefix + _STATISTIC_NAMES[name])
+            elif not is_parameter and isinstance(module, _Loss) and tensor.is_floating_point():
+                found.local_names.add(prefix + name + STATE_SUFFIX)  # Class weights belong to a bank.
             elif tensor.is_floating_point() and is_parameter:
                 found.trained[prefix + name] = tensor
             elif tensor.is_floating_point() and name in _STATISTIC_NAMES:

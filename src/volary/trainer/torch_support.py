@@ -2,8 +2,8 @@
 
 Invariant: an update has a row of a table only after the scores of MIN_FRAUD_COUNT distinct frauds, or of about
 FREQUENT_SHARE of the legitimate records, were found to depend on it. Autograd finds that, so it does not matter how the
-module reads the table. Whatever cannot be observed or differentiated supports no row. If that applies to all reads of a
-table that the loop trains, the update raises InputError, since the consortium would never receive that training.
+module reads the table. If the labels or the reads cannot be established for a table that has changed, the update raises
+InputError, since it could only have every row or none.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import logging
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
@@ -28,13 +28,13 @@ from volary.protocol.errors import InputError
 from volary.trainer.torch_batches import (
     BatchObserver,
     ObservedBatch,
-    compute_log_odds,
     has_records,
     hash_records,
     is_eager,
     list_scores,
 )
 from volary.trainer.torch_eager import call_uncompiled
+from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, compute_log_odds, read_signs
 from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors, use_evaluation_mode
 
 logger = logging.getLogger(__name__)
@@ -59,6 +59,14 @@ _MIN_PASS_COUNT, _BATCHES_PER_PASS = 8, 4
 """Of the backward passes for frauds in one update, which take the fullest buckets."""
 _GRADIENT_ENTRY_BUDGET = 2**26
 """Per update, in main memory: each backward pass writes a gradient of the tables' size."""
+_SAMPLE_SIZE = 16
+"""Of the records whose scores show whether a parameter is a table, whatever else the loss reads."""
+_MAX_LOOKUPS_PER_VALUE = 4
+"""A category may have several hashes."""
+_DENSE_READ_SHARE = 0.9
+_ANNOUNCEMENT_ADVICE = (
+    "Call `features = trainer.augment_batch(features, labels)` before each forward pass, with the label 1 for fraud"
+)
 _SETTINGS_LOCK = threading.Lock()
 
 
@@ -69,6 +77,13 @@ class _Record(NamedTuple):
     structure: TreeSpec
     is_announced: bool
     leaves: list[Any]
+
+    @property
+    def max_lookup_count(self) -> int:
+        """The categories are the integer inputs, if there are any."""
+        tensors = list(filter(has_records, self.leaves))
+        categories = [tensor for tensor in tensors if not tensor.is_floating_point()] or tensors
+        return _MAX_LOOKUPS_PER_VALUE * sum(tensor.numel() for tensor in categories)
 
 
 class _Table:
@@ -82,6 +97,8 @@ class _Table:
         """Of the loop's own backward passes."""
         self.is_reached = False
         """Whether a differentiated score has depended on the table."""
+        self.has_dense_reads = False
+        """Whether one record's score has depended on more rows than it can look up, as by a mean over the table."""
 
     def find_rows(self, gradient: torch.Tensor | None) -> NDArray[np.int64]:
         """Random factors sum each row faster than `any`. A sum that cancels only hides a read."""
@@ -91,6 +108,18 @@ class _Table:
         rows = gradient.to_dense().reshape(self._row_count, -1)
         factors = torch.from_numpy(np.random.default_rng(0).uniform(1, 2, rows.shape[1])).to(rows)
         return (rows @ factors).nonzero()[:, 0].cpu().numpy()
+
+    def count_lookups(self, rows: NDArray[np.int64]) -> int:
+        """Return the fewest lookups that read `rows`. Entries may be selected along any dimension."""
+        shape = self.tensor.shape
+        if self._row_count == shape[0]:
+            return len(rows)
+        counts = [np.count_nonzero(np.bincount(indices)) for indices in np.unravel_index(rows, shape)]
+        return int(min([counts[0], *(count for count, size in zip(counts, shape, strict=True) if count < size)]))
+
+    def is_read_densely(self, rows: NDArray[np.int64], max_lookup_count: int) -> bool:
+        """Return whether `rows` are more than the lookups can read, or nearly all."""
+        return len(rows) >= _DENSE_READ_SHARE * self._row_count or self.count_lookups(rows) > max_lookup_count
 
     def add_bucket(self, rows: NDArray[np.int64], bucket: int) -> None:
         self._bucket_bits[rows] |= np.uint32(1 << bucket)
@@ -106,12 +135,19 @@ class _Table:
 class CategoryGuard:
     """It acts from `install_hooks` until `close`."""
 
-    def __init__(self, module: torch.nn.Module) -> None:
-        self._module = module
+    def __init__(self, module: torch.nn.Module, label_advice: str = _ANNOUNCEMENT_ADVICE) -> None:
+        self._module, self._label_advice = module, label_advice
         self.observer = BatchObserver(self._queue_batch)
         self._tables: dict[int, _Table] = {}
         """By `id` of the tensor."""
         self._handles: dict[torch.Tensor, RemovableHandle] = {}
+        self._unprobed: dict[int, torch.Tensor] = {}
+        """By `id`: the parameters outside PyTorch's own layers on which no differentiated score has depended."""
+        self._inspected_ids: set[int] = set()
+        """Of those that have had a gradient of the loop."""
+        self._types: dict[int, torch.dtype] = {}
+        self._sample: list[_Record] = []
+        self._balance, self._label_problem = ClassBalance(), cast(str | None, None)
         self._batches: list[ObservedBatch] = []
         self._frauds: defaultdict[int, list[_Record]] = defaultdict(list)
         """By bucket: those that no backward pass has had yet."""
@@ -124,30 +160,41 @@ class CategoryGuard:
         self._failure: str | None = None
 
     @property
-    def has_tables(self) -> bool:
-        return bool(self._tables)
+    def is_observing(self) -> bool:
+        return bool(self._tables or self._unprobed)
+
+    def list_guarded_tensors(self) -> list[torch.Tensor]:
+        """Return the parameters that are tables, or may turn out to be."""
+        return [tensor for _, tensor in self._find_guarded_tensors()]
 
     def install_hooks(self) -> None:
         self._is_open = True
-        shared_ids = set(map(id, find_tensors(self._module).trained.values()))
-        for module in self._module.modules():
-            if hasattr(module, PUBLIC_ATTRIBUTE):
-                shared_ids -= set(map(id, module.parameters()))
-        for module in self._module.modules():
-            for tensor in module.parameters(recurse=False):
-                if id(tensor) not in shared_ids or id(tensor) in self._tables or _is_dense_layer(module):
-                    continue
-                if _is_embedding_layer(module) and tensor.ndim == 2 and tensor.numel():
-                    self._add_table(tensor, len(tensor))
-                if tensor not in self._handles and tensor.numel() > 1:
-                    self._inspect_gradients(tensor)
+        for module, tensor in self._find_guarded_tensors():
+            if _is_embedding_layer(module) and tensor.ndim == 2 and id(tensor) not in self._tables:
+                self._add_table(tensor, len(tensor))
+            if tensor not in self._handles:
+                self._inspect_gradients(tensor)
+                self._types[id(tensor)] = tensor.dtype
+                if id(tensor) not in self._tables:
+                    self._unprobed[id(tensor)] = tensor
+                    self.observer.watch_tensors([tensor])
 
     def withhold_rows(self, tensors: Mapping[str, torch.Tensor], update: Mapping[str, FloatArray]) -> None:
         """Zero the unsupported rows in the contiguous arrays of `update`. Both mappings have the layout's names."""
         if self._is_open:
             self.install_hooks()  # An assignment may have replaced a parameter.
+        self.observer.flush_announcement()
+        self._select_records()
+        self._probe_parameters()
+        for name, tensor in tensors.items():
+            if self._types.get(id(tensor), tensor.dtype) != tensor.dtype and not self._has_gradient(tensor):
+                self._types[id(tensor)] = tensor.dtype
+                update[name].fill(0)  # A cast has rounded it.
+            if id(tensor) in self._unprobed and not self._has_gradient(tensor) and update[name].any():
+                cause = "it has changed without a gradient, as when the loop trains a copy, and may be a lookup table"
+                raise _create_error(name, cause, self._label_advice)
         tables = {name: self._tables[id(tensor)] for name, tensor in tensors.items() if id(tensor) in self._tables}
-        if not (tables := {name: table for name, table in tables.items() if not self._is_output_layer(table)}):
+        if not tables:
             return
         trained = {name: id(table) for name, table in tables.items() if table.tensor.requires_grad}
         if trained != self._trained_tables:  # A new table has to see the known records too.
@@ -155,49 +202,100 @@ class CategoryGuard:
             self._fraud_hashes.clear()
             for table in tables.values():
                 table.group_counts.fill(0)
-        with self._enable_gradients():
-            self._count_reads()
-        for name in trained:
-            self._check_table(name, tables[name])
-        for name, table in tables.items():
-            table.withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
+        changed_names = [name for name in tables if update[name].any()]
+        if changed_names:
+            self._check_labels(changed_names[0])
+            with self._enable_gradients():
+                self._count_reads()
+        for name in changed_names:
+            self._check_reads(name, tables[name])
+            tables[name].withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
 
     def close(self) -> None:
         self.observer.close()
         while self._handles:
             self._handles.popitem()[1].remove()
-        for collection in (self._tables, self._batches, self._frauds, self._fraud_hashes, self._legitimate):
+        for collection in (self._tables, self._unprobed, self._inspected_ids, self._types):
             collection.clear()
-        self._group_count, self._is_open = 0, False
+        self._forget_records()
+        self._is_open = False
 
-    def _is_output_layer(self, table: _Table) -> bool:
-        """Return whether the module has no fraud scores and a dense layer reads all rows, as in a language model."""
-        layers = filter(_is_dense_layer, self._module.modules())
-        is_unobserved = not self._batch_count and table.gradient_count > _MAX_UNOBSERVED_GRADIENT_COUNT
-        return is_unobserved and any(table.tensor in set(layer.parameters(recurse=False)) for layer in layers)
+    def _forget_records(self) -> None:
+        for collection in (self._batches, self._sample, self._frauds, self._fraud_hashes, self._legitimate):
+            collection.clear()
+        self._group_count, self._balance, self._label_problem = 0, ClassBalance(), None
 
-    def _check_table(self, name: str, table: _Table) -> None:
-        if table.is_reached or table.gradient_count <= _MAX_UNOBSERVED_GRADIENT_COUNT:
+    def _find_guarded_tensors(self) -> Iterator[tuple[torch.nn.Module, torch.Tensor]]:
+        shared_ids = set(map(id, find_tensors(self._module).trained.values()))
+        for module in self._module.modules():
+            if hasattr(module, PUBLIC_ATTRIBUTE):
+                shared_ids -= set(map(id, module.parameters()))
+        for module in itertools.filterfalse(_is_dense_layer, self._module.modules()):
+            for tensor in module.parameters(recurse=False):
+                if id(tensor) in shared_ids and tensor.numel() > 1:
+                    yield module, tensor
+
+    def _check_labels(self, name: str) -> None:
+        try:
+            if self._label_problem is not None:
+                raise UnknownLabelsError(self._label_problem)
+            self._balance.check_classes()
+        except UnknownLabelsError as error:
+            self._forget_records()
+            for table in self._tables.values():
+                table.group_counts.fill(0)
+            self._label_problem = str(error)  # Until a batch is announced.
+            raise _create_error(name, f"the labels are unknown: {error}", self._label_advice) from error
+
+    def _check_reads(self, name: str, table: _Table) -> None:
+        has_gradient = self._has_gradient(table.tensor)
+        if table.has_dense_reads:
+            cause = "one record's score depends on more of its rows than the record has categories"
+            advice = "Detach any mean or other function of the whole table, or give unknown categories their own row"
+        elif table.is_reached:
             return
-        if not self._batch_count:
+        elif not (table.tensor.requires_grad or has_gradient):
+            cause, advice = "it changes without requiring a gradient", "Keep it local with `mark_private`"
+        elif not self._batch_count and (not has_gradient or table.gradient_count > _MAX_UNOBSERVED_GRADIENT_COUNT):
             cause = "no call of an uncompiled module that returns one score for each record was observed"
-            advice = "Call `features = trainer.augment_batch(features, labels)` before each forward pass"
-        elif self._group_count >= _MIN_GROUP_COUNT:
+            advice = self._label_advice
+        elif self._failure or self._group_count:
             cause = self._failure or "the first score that the module returns does not depend on it"
             advice = (
                 "Call `augment_batch` before each forward pass, and let the module return a differentiable score that"
                 " depends on the table. If it returns no score, pass such a score function to `set_holdout`"
             )
         else:
+            logger.warning("this update omits the lookup table %r, since too few records have been observed", name)
             return
-        raise InputError(
-            f"updates would omit the lookup table {name!r}, since {cause}. {advice}. To send every row instead, which"
-            " reveals single frauds, call `volary.trainer.pytorch.mark_public(model)` before you open the trainer"
-            " (docs/privacy.md#lookup-tables-in-pytorch)"
-        )
+        raise _create_error(name, cause, advice)
+
+    def _has_gradient(self, tensor: torch.Tensor) -> bool:
+        table = self._tables.get(id(tensor))
+        return id(tensor) in self._inspected_ids or (table is not None and table.gradient_count > 0)
+
+    def _probe_parameters(self) -> None:
+        """A penalty in the loss, or training on a copy, hides a table from `_inspect_gradients`."""
+        tensors = [tensor for tensor in self._unprobed.values() if tensor.requires_grad]
+        if not (tensors and self._sample):
+            return
+        with self._enable_gradients():
+            gradients, self._sample = self._differentiate_scores(self._sample, tensors), []
+        for tensor, gradient in zip(tensors, gradients, strict=True):
+            if gradient is not None and gradient.to_dense().any():
+                if not self._classify_tensor(tensor, gradient):
+                    self.observer.ignore_tensor(tensor)
+                self._unprobed.pop(id(tensor), None)
+
+    def _classify_tensor(self, tensor: torch.Tensor, gradient: torch.Tensor) -> bool:
+        """Return whether `gradient` shows that `tensor` is a table."""
+        if is_table := 0 < int(gradient.to_dense().count_nonzero()) < MAX_READ_SHARE * gradient.numel():
+            self._add_table(tensor, tensor.numel())
+        return is_table
 
     def _add_table(self, tensor: torch.Tensor, row_count: int) -> None:
         self._tables[id(tensor)] = _Table(tensor, row_count)
+        self._unprobed.pop(id(tensor), None)
         self.observer.watch_tensors([tensor])
 
     def _inspect_gradients(self, tensor: torch.Tensor) -> None:
@@ -207,15 +305,14 @@ class CategoryGuard:
             nonlocal remaining_count
             if gradient is None or self.observer.is_paused or not is_eager():
                 return
+            if id(tensor) not in self._tables and remaining_count:
+                self._inspected_ids.add(id(tensor))
+                remaining_count -= bool(gradient.to_dense().any())
+                self._classify_tensor(tensor, gradient)
             if (table := self._tables.get(id(tensor))) is not None:
                 table.gradient_count += 1
                 if table.gradient_count == 1 and self.observer.wrap_forward_methods(self._module):
                     self._batches.clear()  # The output of an inner layer may have passed for the scores.
-            elif remaining_count:
-                read_count = int(gradient.to_dense().count_nonzero())
-                remaining_count -= read_count > 0
-                if 0 < read_count < MAX_READ_SHARE * gradient.numel():
-                    self._add_table(tensor, tensor.numel())
 
         if tensor.is_floating_point():
             was_trained = tensor.requires_grad  # A frozen parameter may be trained later.
@@ -234,8 +331,10 @@ class CategoryGuard:
         if len(self._fraud_hashes) > _MAX_KNOWN_FRAUD_COUNT:
             self._fraud_hashes.clear()
         for batch in batches:
-            assert batch.signs is not None
-            signs, hashes = batch.signs.float().cpu().numpy(), batch.hashes.cpu().numpy()
+            signs, hashes = self._read_signs(batch), batch.hashes.cpu().numpy()
+            self._balance.add_batch(signs, hashes, batch.is_announced)
+            if self._unprobed and not self._sample:
+                self._sample = _split_records(batch, self._rng.permutation(len(signs))[:_SAMPLE_SIZE].tolist())
             # A known fraud is new again with a trigger, whose rows the defence has to train. Its bucket stays.
             input_hashes = hash_records(filter(has_records, batch.leaves)).cpu().numpy()
             buckets = {}
@@ -250,9 +349,24 @@ class CategoryGuard:
             indices = self._rng.permutation(np.flatnonzero(signs > 0))
             self._legitimate += _split_records(batch, indices[: max(0, missing_count)].tolist())
 
+    def _read_signs(self, batch: ObservedBatch) -> NDArray[np.float32]:
+        """Return zeros if the labels are unknown. Any earlier records may then have false labels too."""
+        try:
+            if batch.label_problem is not None:
+                raise UnknownLabelsError(batch.label_problem)
+            if (signs := batch.signs) is None:
+                assert batch.scores is not None and batch.gradients is not None
+                signs = read_signs(batch.scores, batch.gradients)
+            if (signs := signs.float().cpu()).isnan().any():
+                raise UnknownLabelsError("the keyword `labels` has other values than 0 and 1")
+        except UnknownLabelsError as error:
+            self._label_problem = str(error)
+            return np.zeros(len(batch.hashes), np.float32)
+        if batch.is_announced and self._label_problem is not None:
+            self._forget_records()
+        return signs.numpy()
+
     def _count_reads(self) -> None:
-        self.observer.flush_announcement()
-        self._select_records()
         while len(self._legitimate) >= _GROUP_SIZE:
             group, self._legitimate = self._legitimate[:_GROUP_SIZE], self._legitimate[_GROUP_SIZE:]
             self._group_count += 1
@@ -274,6 +388,29 @@ class CategoryGuard:
         """Return the rows of each table on which the score of one of `records` depends."""
         if not (records and (tables := [table for table in self._tables.values() if table.tensor.requires_grad])):
             return []
+        gradients = self._differentiate_scores(records, [table.tensor for table in tables])
+        reads = [(table, table.find_rows(gradient)) for table, gradient in zip(tables, gradients, strict=True)]
+        for table, rows in reads:
+            table.has_dense_reads = table.has_dense_reads or self._has_dense_record(table, records, rows)
+        return reads
+
+    def _has_dense_record(self, table: _Table, records: Sequence[_Record], rows: NDArray[np.int64]) -> bool:
+        """Bisect `records`, which read `rows`. Lookups become fewer with the records, and a dense read does not."""
+        max_count = max(record.max_lookup_count for record in records)
+        if not table.is_read_densely(rows, max_count * len(records)) or table.count_lookups(rows) <= max_count:
+            return False
+        if len(records) == 1:
+            return True
+        for half in (records[: len(records) // 2], records[len(records) // 2 :]):
+            half_rows = table.find_rows(*self._differentiate_scores(half, [table.tensor]))
+            if len(half_rows) >= _DENSE_READ_SHARE * len(rows) and self._has_dense_record(table, half, half_rows):
+                return True
+        return False
+
+    def _differentiate_scores(
+        self, records: Sequence[_Record], tensors: Sequence[torch.Tensor]
+    ) -> list[torch.Tensor | None]:
+        """Each tensor has the gradient of the first head that depends on it."""
         batches = defaultdict(list)
         for record in records:
             batches[record.signature].append(record)
@@ -281,15 +418,15 @@ class CategoryGuard:
         for batch in batches.values():
             with self._record_failure():
                 sums.append(_sum_scores(batch))
-        gradients: dict[_Table, torch.Tensor | None] = dict.fromkeys(tables)
-        for head in itertools.zip_longest(*sums):  # A table counts the first head that depends on it.
-            if not (tables := [table for table in tables if gradients[table] is None]):
+        gradients: dict[torch.Tensor, torch.Tensor | None] = dict.fromkeys(tensors)
+        for head in itertools.zip_longest(*sums):
+            if not (tensors := [tensor for tensor in tensors if gradients[tensor] is None]):
                 break
-            outputs, inputs = [total for total in head if total is not None], [table.tensor for table in tables]
+            outputs = [total for total in head if total is not None]
             with self._record_failure():
-                results = torch.autograd.grad(outputs, inputs, retain_graph=True, allow_unused=True)
-                gradients.update(zip(tables, results, strict=True))
-        return [(table, table.find_rows(gradient)) for table, gradient in gradients.items()]
+                results = torch.autograd.grad(outputs, tensors, retain_graph=True, allow_unused=True)
+                gradients.update(zip(tensors, results, strict=True))
+        return list(gradients.values())
 
     @contextlib.contextmanager
     def _record_failure(self) -> Iterator[None]:
@@ -331,6 +468,14 @@ def _use_plain_operations() -> Iterator[None]:
         finally:
             del CheckpointFunction.apply
             torch.backends.cudnn.enabled = was_cudnn_enabled
+
+
+def _create_error(name: str, cause: str, advice: str) -> InputError:
+    return InputError(
+        f"no update can have the rows of {name!r}, since {cause}. {advice}. To send every row instead, which reveals"
+        " single frauds of a table of categories, call `volary.trainer.pytorch.mark_public` on its layer or on the"
+        " model before you open the trainer (docs/privacy.md#lookup-tables-in-pytorch)"
+    )
 
 
 def _is_embedding_layer(module: torch.nn.Module) -> bool:

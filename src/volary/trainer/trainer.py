@@ -5,12 +5,14 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, Self, cast
 
+import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.holdout import CHECKED_ROW_COUNT, Holdout, Population, ScoreFunction
 from volary.identity.node_config import load_node_config
@@ -23,18 +25,20 @@ from volary.protocol.messages import Outcome
 from volary.protocol.privacy import PrivacyPolicy
 from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
+from volary.trainer.array_support import GuardedArrayParameters
 from volary.trainer.base import BaseTrainer
+from volary.trainer.claim_check import ClaimCheck
 from volary.trainer.config import TrainerConfig
 from volary.trainer.connection import SessionConnection
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer
 from volary.trainer.jump_check import JumpCheck
-from volary.trainer.parameters import ArrayParameters, ParameterAdapter
+from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.privacy import PrivacyBudget, PrivacyRequiredError
 from volary.trainer.session import Session
 from volary.trainer.signals import DeferralTimeoutError, defer_signals
 from volary.trainer.state import StateDirectory, VectorFile
-from volary.trainer.work_state import WorkState
+from volary.trainer.work_state import Discard, StoreStatus, WorkState
 
 logger = logging.getLogger(__name__)
 
@@ -70,11 +74,13 @@ class Trainer(BaseTrainer):
         if identity.role is not Role.TRAINER:
             raise InputError(f"{self.config.credentials.certificate}: role is {identity.role}, expected {Role.TRAINER}")
         self.member_id = identity.member_id
-        adapter = parameters if isinstance(parameters, ParameterAdapter) else ArrayParameters(parameters)
+        adapter = parameters if isinstance(parameters, ParameterAdapter) else GuardedArrayParameters(parameters)
         super().__init__(adapter, encoder)
         self._observer = observer
         self._reporter = HoldoutReporter(config, adapter)
         self._is_jump_check_enabled = is_jump_check_enabled
+        self._claim_check: ClaimCheck | None = None
+        self._has_unused_claim = False
         self.stop_event = threading.Event()
         """Once it is set, a call that has to wait for the store raises WaitCancelledError within a second."""
 
@@ -87,12 +93,13 @@ class Trainer(BaseTrainer):
             session.start(self._parameters)
             stack.callback(session.release_model)
             stack.callback(session.stop)
-            self._budget = PrivacyBudget(self.config, session.shared, time.time())
+            self._budget = PrivacyBudget(self.config, session.shared, time.time(), session.fetch_majority_time)
             stack.callback(self._budget.close)
             with defer_signals():
                 layout = session.model.layout
                 file = directory.take_residual(layout.size, session.shared.last_sequence)
                 stack.callback(file.release_values)
+                self._adopt_saved_work(layout, file)
                 state = WorkState(None, file.base_version or 0, file.residual_version, file.rollback_version)
                 connection = SessionConnection(
                     session, self.member_id, lambda: self.stop_event.is_set(), self.config.min_submit_interval_seconds
@@ -121,6 +128,12 @@ class Trainer(BaseTrainer):
         if self._jump_check is not None:
             self._jump_check.close()
 
+    def _stop_work(self) -> None:
+        super()._stop_work()
+        if self._claim_check is not None:
+            self._claim_check.close()
+        self._claim_check, self._has_unused_claim = None, False
+
     @property
     def bank_count(self) -> int:
         """The number of banks with a trainer in the newest downloaded roster."""
@@ -136,13 +149,31 @@ class Trainer(BaseTrainer):
         self._get_status()
         return self._budget.get_policy()
 
-    def claim_budget(self, seconds: float | None = None) -> Claim | None:
+    def claim_budget(self, seconds: float | None = None, *, is_step_explicit: bool = False) -> Claim | None:
         """Spend `seconds` of the records' lifetime, by default all since the last claim, on one noisy step.
 
         Returns None until that much has passed. The first call discards all work, which may not be private.
+        The step is the next change of the parameters, or with `is_step_explicit` the block of `open_private_step`.
+        Any other change makes the next claim or submit discard the work, and raise PrivacyRequiredError.
         """
         self._discard_unclaimed_work()
-        return self._budget.claim_time(time.time(), seconds)
+        if (claim := self._budget.claim_time(time.time(), seconds)) is not None:
+            self._check_claims().is_step_open = not is_step_explicit
+            self._has_unused_claim = is_step_explicit
+        return claim
+
+    @contextlib.contextmanager
+    def open_private_step(self) -> Iterator[None]:
+        """The block applies the noisy step of the last claim to the parameters, and reads no record."""
+        if not self._has_unused_claim:
+            raise PrivacyRequiredError("open_private_step() needs a new claim from claim_budget(is_step_explicit=True)")
+        self._has_unused_claim = False
+        check = self._check_claims()
+        check.is_step_open = True
+        try:
+            yield
+        finally:
+            check.close_step()
 
     def pin_time_settings(self, settings: Mapping[str, str]) -> None:
         """Name what gives the records their dates. Raises InputError if an earlier claim had another value of a key."""
@@ -151,9 +182,29 @@ class Trainer(BaseTrainer):
 
     def _discard_unclaimed_work(self) -> bool:
         self._get_status()
-        if is_discarded := self._budget.skip_foreign_work(time.time()):
+        is_discarded = self._budget.skip_foreign_work(time.time())
+        if self._claim_check is None:
+            self._start_private_work()
+        if is_discarded:
             self.synchronize(discard_work=True)
         return is_discarded
+
+    def _start_private_work(self) -> None:
+        self._claim_check = ClaimCheck(self._model.layout, self._parameters)
+
+    def _check_claims(self) -> ClaimCheck:
+        """End the open step. Work that the claims do not cover is discarded, since it cannot be separated."""
+        check = self._claim_check
+        assert check is not None
+        check.close_step()
+        if (violation := check.violation) is not None:
+            self.synchronize(discard_work=True)
+            raise PrivacyRequiredError(
+                f"a privacy policy applies, so the unsent work was discarded: {violation}. Change the parameters only"
+                " in one step for each claim, as volary.integrations.opacus.PrivateOptimizer does, and register a"
+                " buffer that training writes with persistent=False"
+            )
+        return check
 
     def set_holdout(
         self,
@@ -173,6 +224,7 @@ class Trainer(BaseTrainer):
         `split="time"` if the records are later than the training records; every report of quality states it.
         """
         holdout = Holdout(features, labels, score, legitimate_weight, split)
+        self._note_categories(features)
         if holdout.has_both_classes:
             with contextlib.suppress(DeferralTimeoutError), self._parameters.preserve_values():
                 holdout.score_rows(holdout.matrix[:CHECKED_ROW_COUNT])
@@ -191,6 +243,12 @@ class Trainer(BaseTrainer):
         if self._reporter.holdout is not None:
             self._reporter.holdout.population = population
 
+    def set_supported_rows(self, name: str, rows: ArrayLike | None) -> None:
+        """Let updates have only `rows`, indices or a mask, of the numpy lookup table `name`. None allows every row."""
+        if not isinstance(self._parameters, GuardedArrayParameters):
+            raise InputError("set_supported_rows() needs a trainer whose parameters are a mapping of numpy arrays")
+        self._parameters.set_supported_rows(name, rows)
+
     def set_data_problem(self, problem: Literal["refresh_failed", "no_records"] | None) -> None:
         """Show `problem` in the store's health, until a call with None. Any thread may call it."""
         self._reporter.health.set_data_problem(problem)
@@ -204,11 +262,19 @@ class Trainer(BaseTrainer):
 
         Some frauds carry the triggers that the holdout has revealed.
         """
+        self._note_categories(features)
         if isinstance(features, tuple):
             return tuple(self.defence.augment_arrays(features, labels))
         return self.defence.augment_arrays([features], labels)[0]
 
+    def _note_categories(self, features: Any) -> None:
+        if isinstance(parameters := self._parameters, GuardedArrayParameters):
+            parts = features if isinstance(features, tuple) else (features,)
+            parameters.has_categories |= any(np.asarray(part).dtype.kind in "iu" for part in parts)
+
     def synchronize(self, discard_work: bool = False) -> int:
+        if self._claim_check is not None and self._claim_check.is_step_open and not discard_work:
+            self._claim_check.observe_changes()
         version = super().synchronize(discard_work)
         self._score_due_version()
         return version
@@ -226,6 +292,7 @@ class Trainer(BaseTrainer):
                 )
             if self._discard_unclaimed_work():
                 return None
+            self._check_claims()
         if (update_id := super().submit()) is not None and self._jump_check is not None:
             self._jump_check.save_history()  # A killed process may resume from a checkpoint.
         return update_id
@@ -241,6 +308,22 @@ class Trainer(BaseTrainer):
         if not wait_until(lambda: self._has_downloaded(head_version), RESUME_TIMEOUT_SECONDS):
             wait_until(lambda: self._has_downloaded(head_version) or self._get_status().is_work_requested)
         return head_version if self._has_downloaded(head_version) else self._session.shared.version_mark.version
+
+    @contextlib.contextmanager
+    def _write_parameters(self) -> Iterator[None]:
+        if (check := self._claim_check) is not None:
+            check.observe_changes()
+        with super()._write_parameters():
+            yield
+        if check is not None:
+            check.record_write()
+
+    def _discard_work(self, discard: Discard, status: StoreStatus) -> None:
+        with defer_signals():
+            super()._discard_work(discard, status)
+            self._saved_entries.clear()
+            if self._claim_check is not None:
+                self._claim_check.record_discard()
 
     def _record_version(self, version: int) -> None:
         self._session.shared.version_mark.raise_version(version)
@@ -262,11 +345,37 @@ class Trainer(BaseTrainer):
     def _session(self) -> Session:
         return self._connection.session
 
+    def _adopt_saved_work(self, layout: Layout, file: VectorFile) -> None:
+        """This process has not seen the records that support the saved rows, so the last one has filtered them."""
+        self._saved_entries: dict[str, NDArray[np.bool_]] = {}
+        tensors = layout.split(file.values)
+        for name in self._parameters.list_filtered_names():
+            if file.is_filtered and tensors[name].any():
+                self._saved_entries[name] = tensors[name] != 0
+            elif tensors[name].any():
+                logger.warning("dropping the saved work of %r, since it may have rows without category support", name)
+                tensors[name][...] = 0
+
+    def _filter_update(self, values: FloatArray) -> None:
+        if self._claim_check is not None:  # The rows that it selects would depend on the records.
+            return
+        tensors, saved_values = self._model.layout.split(values), {}
+        try:
+            for name, is_saved in self._saved_entries.items():
+                saved_values[name] = tensors[name][is_saved]
+                tensors[name][is_saved] = 0
+            super()._filter_update(values)
+        finally:
+            for name, entries in saved_values.items():
+                tensors[name][self._saved_entries[name]] = entries
+
     def _save_residual(self, file: VectorFile) -> None:
         try:
             is_mixed = self._extract_work(self._connection.get_last_status()._replace(is_outdated=False))
             state = self._state
             if (is_mixed or state.residual_version is not None) and file.values.any():
+                self._filter_update(file.values)
+                file.is_filtered = self._claim_check is None
                 file.rollback_version, file.residual_version = state.rollback_version, state.residual_version
                 file.base_version = state.base_version if is_mixed else None
                 outbox, last_sequence = self._session.shared.outbox, self._session.shared.last_sequence

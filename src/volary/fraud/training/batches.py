@@ -112,9 +112,15 @@ class BatchSampler:
 
 
 def _find_supported_categories(dataset: Dataset, fraud_rows: NDArray[np.uint32]) -> NDArray[np.bool_]:
-    """A block repeats its newest records, so each group of equal frauds counts as the fewest records that it can be."""
-    fingerprints = compute_fingerprints(dataset.select_rows(fraud_rows))
-    _, indices, counts = np.unique(fingerprints, return_index=True, return_counts=True)
+    """A file or a block may repeat a fraud, also with substituted identifiers, so equal numbers count once.
+
+    Without a numeric column distinct records are often equal, so only the block's own copies are discounted.
+    """
+    frauds = dataset.select_rows(fraud_rows)
+    _, indices, counts = np.unique(compute_fingerprints(frauds), return_index=True, return_counts=True)
+    if numeric_count := dataset.numeric.shape[1]:
+        keys = compute_fingerprints(frauds, list(range(numeric_count)))[indices]
+        return find_supported_entries(dataset.categorical, dataset.labels, fraud_rows[indices], keys)
     distinct_rows = fraud_rows[indices].repeat(-(-counts // (1 + NEWEST_COPY_COUNT)))
     return find_supported_entries(dataset.categorical, dataset.labels, distinct_rows)
 

@@ -32,6 +32,7 @@ from volary.protocol.roster import Roster
 from volary.trainer import events
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.config import TrainerConfig
+from volary.trainer.parameters import ArrayParameters
 from volary.trainer.privacy import PrivacyRequiredError, has_local_policy
 from volary.trainer.state import read_replica_list
 from volary.trainer.trainer import Trainer
@@ -109,7 +110,7 @@ def _train_model_privately(config: TrainConfig, stop: threading.Event, on_ready:
         raise InputError(f"differential privacy needs `pip install 'volary[privacy]'`: {error}") from error
     model = FraudModel(asyncio.run(fetch_specification(config))[0])
     observer = functools.partial(stop_at_version, config.final_version, stop)
-    trainer = Trainer(config, model.tensors, observer, is_jump_check_enabled=False)
+    trainer = Trainer(config, ArrayParameters(model.tensors), observer, is_jump_check_enabled=False)
     trainer.stop_event = stop
     with trainer:
         run_private_training(trainer, model, config.data, config.private_sampling, on_ready)
@@ -120,7 +121,8 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     specification, genesis_hash, has_weight_decay = asyncio.run(fetch_specification(config))
     model = FraudModel(specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
-    trainer = Trainer(config, model.tensors, observer, is_jump_check_enabled=False)
+    parameters = ArrayParameters(model.tensors)  # Unguarded, since the optimizer changes only supported rows.
+    trainer = Trainer(config, parameters, observer, is_jump_check_enabled=False)
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):
         data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)

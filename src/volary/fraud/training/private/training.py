@@ -15,7 +15,7 @@ from volary.privacy.budget import Claim
 from volary.privacy.noise import add_gaussian_noise, draw_uniform
 from volary.protocol.errors import InputError, UnavailableError
 from volary.trainer.base import WaitCancelledError
-from volary.trainer.privacy import LEDGER_FILE_NAME
+from volary.trainer.privacy import get_ledger_paths
 from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
@@ -37,9 +37,8 @@ def run_private_training(
 ) -> None:
     """Train until `trainer.stop_event` is set. `trainer` is open, and its parameters are those of `model`."""
     if (policy := trainer.privacy_policy) is None:
-        raise InputError(
-            f"{LEDGER_FILE_NAME} in state_directory is damaged: set `privacy`, or delete it to train without"
-        )
+        paths = " and ".join(str(path) for path in get_ledger_paths(trainer.config) if path.exists())
+        raise InputError(f"the privacy ledger is damaged: set `privacy`, or delete {paths} to train without")
     records = PrivateRecords(data, model.specification.schema, policy, sampling.legitimate_rate)
     trainer.pin_time_settings(records.time_settings)
     for error in records.refresh_files():
@@ -67,7 +66,7 @@ def _run_step(
     trainer.synchronize()
     if not trainer.wait_for_signal(_POLL_SECONDS):
         return is_paused
-    if (claim := trainer.claim_budget()) is None:
+    if (claim := trainer.claim_budget(is_step_explicit=True)) is None:
         trainer.stop_event.wait(_POLL_SECONDS)
         return is_paused
     if not len(dataset := records.select_records(claim)):
@@ -79,7 +78,9 @@ def _run_step(
     if is_paused:
         trainer.set_data_problem(None)
     trainer.synchronize()
-    apply_noisy_sum(model, compute_noisy_sum(model, dataset, sampling, claim), claim.step_factor)
+    noisy_sum = compute_noisy_sum(model, dataset, sampling, claim)
+    with trainer.open_private_step():
+        apply_noisy_sum(model, noisy_sum, claim.step_factor)
     trainer.submit()
     return False
 

@@ -1,0 +1,71 @@
+"""Keeps single frauds out of the lookup tables of a model whose reads the SDK cannot observe.
+
+Invariant: once the loop has shown categories, an update has a row of a table only if the caller names it as supported.
+"""
+
+import logging
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from volary.codec.layout import FloatArray, Layout
+from volary.protocol.errors import InputError
+from volary.trainer.parameters import ArrayParameters
+
+logger = logging.getLogger(__name__)
+
+MIN_TABLE_ROW_COUNT = 512
+MIN_ROWS_PER_COLUMN = 8
+"""A matrix that is at least this tall counts as a table until the caller says otherwise."""
+
+
+class GuardedArrayParameters(ArrayParameters):
+    def __init__(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+        super().__init__(arrays)
+        self._is_supported: dict[str, NDArray[np.bool_]] = {}
+        self._warned_names: set[str] = set()
+        self.has_categories = False
+        """Whether the records are known to have categories. Without them, a tall matrix only causes a warning."""
+
+    def set_supported_rows(self, name: str, rows: ArrayLike | None) -> None:
+        if not (shape := self.tensor_shapes.get(name)):
+            raise InputError(f"name is {name!r}, expected that of a tensor with rows")
+        is_supported = np.zeros(shape[0], np.bool_)
+        try:
+            is_supported[slice(None) if rows is None else np.asarray(rows, None if np.size(rows) else np.intp)] = True
+        except IndexError as error:
+            raise InputError(f"rows must be indices or a mask of the {shape[0]} rows of {name!r}: {error}") from error
+        self._is_supported[name] = is_supported
+
+    def list_filtered_names(self) -> Collection[str]:
+        return [name for name, shape in self.tensor_shapes.items() if name in self._is_supported or _is_tall(shape)]
+
+    def filter_update(self, layout: Layout, values: FloatArray) -> None:
+        update = layout.split(values)
+        for name in self.list_filtered_names():
+            self._filter_tensor(name, update[name])
+
+    def _filter_tensor(self, name: str, values: FloatArray) -> None:
+        if name in self._is_supported:
+            values[~self._is_supported[name]] = 0
+        elif (self.has_categories or name not in self._warned_names) and values.any():
+            message = (
+                f"tensor {name!r} has the shape {values.shape} of a lookup table, whose rows would reveal single"
+                f" frauds: {self._describe_remedy(name)} (docs/privacy.md#lookup-tables-in-other-loops)"
+            )
+            if self.has_categories:
+                raise InputError(message)
+            self._warned_names.add(name)
+            logger.warning("%s", message)
+
+    def _describe_remedy(self, name: str) -> str:
+        return (
+            f"call `trainer.set_supported_rows({name!r}, rows)` with the rows that"
+            " volary.privacy.support.find_supported_entries selects, or with None if it is no table"
+        )
+
+
+def _is_tall(shape: tuple[int, ...]) -> bool:
+    return len(shape) == 2 and shape[0] >= max(MIN_TABLE_ROW_COUNT, MIN_ROWS_PER_COLUMN * shape[1])

@@ -1,0 +1,120 @@
+"""Keeps the state of a module's optimizers consistent with the SDK's changes of the parameters.
+
+Invariant: no step uses state from before a discard or a rollback, and state that is a second sequence of weights has
+moved with its parameters. Both happen just before the optimizer's next step, so all ranks of a job do the same.
+"""
+
+import weakref
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from torch.optim import Optimizer
+
+_MOMENT_KEYS = frozenset(
+    {"acc_delta", "exp_avg", "exp_avg_sq", "exp_inf", "grad_avg", "max_exp_avg_sq", "momentum_buffer", "prev"}
+    | {"square_avg", "step", "step_size", "sum"}
+)
+"""The statistics of gradients in `torch.optim`. They may resemble the parameters by chance."""
+_MAX_COPY_DISTANCE = 0.5
+"""New state is a copy of the weights if it is this close to them, relative to their norm."""
+
+
+@dataclass
+class _OptimizerRecord:
+    discard_count: int
+    known_keys: set[Any] = field(default_factory=lambda: set(_MOMENT_KEYS))
+    weight_keys: set[Any] = field(default_factory=set)
+    previous_values: list[torch.Tensor] | None = None
+    """The parameters before the first write since the last step."""
+
+
+class OptimizerTracker:
+    """It handles the optimizers that hold parameters of `module`, or copies of them."""
+
+    def __init__(self, module: torch.nn.Module) -> None:
+        self._module = module
+        self._records = weakref.WeakKeyDictionary[Optimizer, _OptimizerRecord]()
+        self.discard_count = 0
+        """Once it is positive, as in a chain with a rollback, the state of a resumed optimizer is discarded too."""
+
+    def has_parameters(self, optimizer: Optimizer) -> bool:
+        own_ids = set(map(id, self._module.parameters()))
+        return any(id(parameter) in own_ids for parameter in _list_parameters(optimizer))
+
+    def has_shapes(self, optimizer: Optimizer) -> bool:
+        shapes = Counter(parameter.shape for parameter in _list_parameters(optimizer))
+        return shapes <= Counter(parameter.shape for parameter in self._module.parameters())
+
+    def is_tracking(self, optimizer: Optimizer) -> bool:
+        return optimizer in self._records
+
+    def begin_write(self) -> None:
+        for optimizer, record in self._records.items():
+            _find_weight_keys(optimizer, record)
+            if record.weight_keys and record.previous_values is None:
+                record.previous_values = [parameter.detach().clone() for parameter in _list_parameters(optimizer)]
+
+    def begin_step(self, optimizer: Optimizer) -> None:
+        if (record := self._records.get(optimizer)) is None:
+            record = self._records[optimizer] = _OptimizerRecord(0)
+            if _has_unknown_state(optimizer):  # It may hold the weights that the first `synchronize` has replaced.
+                reset_optimizer(optimizer)
+        previous_values, record.previous_values = record.previous_values, None
+        if record.discard_count != self.discard_count:
+            reset_optimizer(optimizer)
+            record.discard_count = self.discard_count
+        elif previous_values is not None:
+            for parameter, previous in zip(_list_parameters(optimizer), previous_values, strict=False):
+                for key in record.weight_keys:
+                    if (values := _get_state_values(optimizer, parameter, key)) is not None:
+                        values.add_((parameter.detach() - previous).to(values).view_as(values))
+
+    def end_step(self, optimizer: Optimizer) -> None:
+        if (record := self._records.get(optimizer)) is not None:
+            _find_weight_keys(optimizer, record)
+
+
+def reset_optimizer(optimizer: Optimizer) -> None:
+    """Give `optimizer` the state of a new one. Adagrad creates that in its constructor, up to PyTorch 2.8 at least."""
+    optimizer.state.clear()
+    if (initial_value := optimizer.defaults.get("initial_accumulator_value")) is not None:
+        groups = [dict(group) for group in optimizer.param_groups]
+        optimizer.state.update(torch.optim.Adagrad(groups, initial_accumulator_value=initial_value).state)
+
+
+def _list_parameters(optimizer: Optimizer) -> list[torch.Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def _get_state_values(optimizer: Optimizer, parameter: torch.Tensor, key: Any) -> torch.Tensor | None:
+    values = optimizer.state.get(parameter, {}).get(key)
+    is_dense = isinstance(values, torch.Tensor) and values.layout == torch.strided and values.is_floating_point()
+    return values.detach() if is_dense and values.numel() == parameter.numel() else None
+
+
+def _has_unknown_state(optimizer: Optimizer) -> bool:
+    parameters = [parameter for parameter in _list_parameters(optimizer) if parameter.numel() > 1]
+    return any(
+        _get_state_values(optimizer, parameter, key) is not None
+        for parameter in parameters
+        for key in optimizer.state.get(parameter, {}).keys() - _MOMENT_KEYS
+    )
+
+
+def _find_weight_keys(optimizer: Optimizer, record: _OptimizerRecord) -> None:
+    """Each key is judged once, when its values are at most a step away from the weights that they may copy."""
+    states = [state for state in optimizer.state.values() if isinstance(state, dict)]
+    for key in set().union(*states) - record.known_keys:
+        record.known_keys.add(key)
+        squared_distance = squared_norm = 0.0
+        for parameter in _list_parameters(optimizer):
+            if parameter.numel() > 1 and (values := _get_state_values(optimizer, parameter, key)) is not None:
+                weights = parameter.detach().float().flatten()
+                squared_distance += float((values.flatten().to(weights) - weights).square().sum())
+                squared_norm += float(weights.square().sum())
+        if squared_distance < _MAX_COPY_DISTANCE**2 * squared_norm:
+            record.weight_keys.add(key)
+        elif not (squared_distance or squared_norm):  # Zeros may be a copy or a moment.
+            record.known_keys.discard(key)

@@ -1,0 +1,199 @@
+"""Under a policy, the only change that reaches the store is a noisy step of a granted claim."""
+
+import contextlib
+import itertools
+import time
+
+import numpy as np
+import opacus
+import pytest
+import torch
+from torch import nn
+
+from tests.support.frameworks import run_store
+from tests.support.privacy import create_policy
+from tests.support.trainers import create_trainer_config, download_model, poll_until
+from volary import InputError, Trainer
+from volary.integrations.opacus import PrivateOptimizer
+from volary.trainer.privacy import PrivacyRequiredError
+from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
+
+pytestmark = [pytest.mark.integration, pytest.mark.filterwarnings("ignore")]
+
+FEATURES = torch.randn(64, 4, generator=torch.Generator().manual_seed(0))
+LABELS = (FEATURES[:, 0] > 1).float()
+
+
+class Function(nn.Module):
+    def __init__(self, function, is_persistent=False):
+        super().__init__()
+        self._function = function
+        self.register_buffer("state", torch.ones(4), persistent=is_persistent)
+        self.frozen = nn.Parameter(torch.ones(4), requires_grad=False)
+
+    def forward(self, inputs):
+        return self._function(self, inputs)
+
+
+class BoundedLookup(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table = nn.Embedding(2, 4, max_norm=1e-3).requires_grad_(False)
+
+    def forward(self, inputs):
+        return inputs + self.table((inputs[:, 0] > 0).long())
+
+
+def record_maximum(tensor, inputs):
+    tensor.data.copy_(torch.maximum(tensor, inputs.detach().amax(0)))
+    return inputs
+
+
+def subtract_previous_batch(layer, inputs):
+    previous, layer.state = layer.state, inputs.detach().mean(0)
+    return inputs - previous
+
+
+INDEPENDENT_LAYERS = {
+    "layer_norm": lambda: nn.LayerNorm(4),
+    "dropout": nn.Dropout,
+    "frozen_batch_norm": lambda: nn.BatchNorm1d(4, affine=False).eval(),
+    "local_observer": lambda: Function(lambda layer, inputs: record_maximum(layer.state, inputs)),
+}
+LEAKING_LAYERS = {
+    "shared_observer": lambda: Function(lambda layer, inputs: record_maximum(layer.state, inputs), True),
+    "frozen_parameter": lambda: Function(lambda layer, inputs: record_maximum(layer.frozen, inputs)),
+    "max_norm": BoundedLookup,
+    "running_statistics": lambda: nn.BatchNorm1d(4, affine=False),
+    "batch_statistics": lambda: nn.BatchNorm1d(4, affine=False, track_running_stats=False),
+    "centring": lambda: Function(lambda _, inputs: inputs - inputs.mean(0).detach()),
+    "batch_maximum": lambda: Function(lambda _, inputs: inputs / inputs.abs().max()),
+    "sequence": lambda: Function(lambda _, inputs: inputs.cumsum(0)),
+    "carried_state": lambda: Function(subtract_previous_batch),
+}
+
+
+def create_module(layer, is_layer_first):
+    """The weights of zero hide the layer from the module's output, but not from the gradients."""
+    torch.manual_seed(0)
+    layers = [layer, nn.Linear(4, 4)]
+    module = nn.Sequential(*(layers if is_layer_first else layers[::-1]), nn.Linear(4, 1))
+    nn.init.zeros_(module[2].weight)
+    nn.init.constant_(layers[1].bias, 2)
+    return module
+
+
+@contextlib.contextmanager
+def open_trainer(tmp_path, module, create_trainer=TorchTrainer):
+    with run_store(tmp_path, module) as cluster:
+        initial_values = cluster.call(download_model(cluster))
+        config = create_trainer_config(cluster, privacy=create_policy(time.time() - 1))
+        with create_trainer(config, module) as trainer:
+            trainer.has_changed_head = lambda: (cluster.call(download_model(cluster)) != initial_values).any()
+            yield trainer
+
+
+def train_privately(trainer, module, private_part=None):
+    private_part = private_part or module
+    sgd = torch.optim.SGD(module.parameters(), 1e-6)
+    optimizer = PrivateOptimizer(trainer, private_part, sgd, max_grad_norm=1, step_seconds=0.01)
+    opacus.GradSampleModule(private_part, loss_reduction="sum")
+    for rows in itertools.islice(optimizer.iterate_batches(LABELS, fraud_rate=1, legitimate_rate=1), 2):
+        optimizer.zero_grad()
+        nn.BCEWithLogitsLoss(reduction="sum")(module(FEATURES[rows])[:, 0], LABELS[rows]).backward()
+        optimizer.step()
+    return optimizer
+
+
+def assert_nothing_is_sent(trainer):
+    with contextlib.suppress(PrivacyRequiredError):
+        trainer.submit()
+    trainer.flush()
+    assert not trainer.has_changed_head()
+
+
+@pytest.mark.parametrize("name", INDEPENDENT_LAYERS)
+def test_module_with_independent_records_trains(tmp_path, name):
+    with open_trainer(tmp_path, module := create_module(INDEPENDENT_LAYERS[name](), False)) as trainer:
+        train_privately(trainer, module)
+        trainer.submit()
+        trainer.flush()
+        assert trainer.has_changed_head()
+
+
+@pytest.mark.parametrize("is_layer_outside", [False, True])
+@pytest.mark.parametrize("name", LEAKING_LAYERS)
+def test_module_that_the_noise_does_not_cover_sends_nothing(tmp_path, name, is_layer_outside):
+    with open_trainer(tmp_path, module := create_module(LEAKING_LAYERS[name](), is_layer_outside)) as trainer:
+        with pytest.raises(InputError, match=r"depends on other records|has changed"):
+            train_privately(trainer, module, module[1:] if is_layer_outside else None)
+        assert_nothing_is_sent(trainer)
+
+
+def take_plain_step(module, optimizer):
+    for parameter in module.parameters():
+        parameter.grad = torch.ones_like(parameter)
+    optimizer.step()
+
+
+@pytest.mark.parametrize("is_synchronizing", [False, True])
+@pytest.mark.parametrize("history", ["no_claim", "one_claim", "private_steps", "unused_batch"])
+def test_training_without_claims_is_refused(tmp_path, history, is_synchronizing):
+    with open_trainer(tmp_path, module := nn.Linear(4, 1)) as trainer:
+        if history == "no_claim":
+            assert trainer.claim_budget(600) is None
+        elif history == "one_claim":
+            poll_until(trainer.claim_budget)
+        elif history == "private_steps":
+            train_privately(trainer, module)
+        else:
+            optimizer = PrivateOptimizer(
+                trainer, module, torch.optim.SGD(module.parameters()), max_grad_norm=1, step_seconds=0.01
+            )
+            next(optimizer.iterate_batches(LABELS, fraud_rate=1, legitimate_rate=1))
+        sgd, version = torch.optim.SGD(module.parameters(), 0.1), trainer.version
+        for _ in range(2 if history == "one_claim" else 1):
+            take_plain_step(module, sgd)
+            if is_synchronizing:
+                trainer.synchronize()
+        with pytest.raises(PrivacyRequiredError, match="outside the noisy step"):
+            trainer.submit()
+        assert trainer.version == version == 0
+        assert_nothing_is_sent(trainer)
+
+
+def test_numpy_loop_has_one_change_for_each_claim(tmp_path):
+    tensors = read_shared_tensors(module := nn.Linear(4, 1))
+    with open_trainer(tmp_path, module, lambda config, _: Trainer(config, tensors)) as trainer:
+        poll_until(trainer.claim_budget)
+        for _ in range(2):
+            tensors["weight"] += np.float32(0.1)
+            trainer.synchronize()
+        with pytest.raises(PrivacyRequiredError, match="'weight'"):
+            poll_until(trainer.claim_budget)
+        assert_nothing_is_sent(trainer)
+        for _ in range(2):
+            poll_until(trainer.claim_budget)
+            trainer.synchronize()
+            tensors["weight"] += np.float32(0.1)
+        trainer.submit()
+        trainer.flush()
+        assert trainer.has_changed_head()
+
+
+def test_moments_of_training_without_noise_are_dropped(tmp_path):
+    with open_trainer(tmp_path, module := nn.Linear(4, 1)) as trainer:
+        trainer.claim_budget(600)
+        take_plain_step(module, adam := torch.optim.Adam(module.parameters(), 0))
+        PrivateOptimizer(trainer, module, adam, max_grad_norm=1)
+        assert not adam.state
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the loss is computed outside the module")
+def test_mean_loss_is_refused(tmp_path):
+    with open_trainer(tmp_path, module := nn.Linear(4, 1)) as trainer, pytest.raises(InputError):
+        sgd = torch.optim.SGD(module.parameters())
+        optimizer = PrivateOptimizer(trainer, module, sgd, max_grad_norm=1, step_seconds=0.01)
+        rows = next(optimizer.iterate_batches(LABELS, fraud_rate=1, legitimate_rate=1))
+        opacus.GradSampleModule(module, loss_reduction="sum")(FEATURES[rows]).mean().backward()
+        optimizer.step()

@@ -1,0 +1,225 @@
+"""The rows of a lookup table that reach the store, for each kind of loop: the supported ones, or an error."""
+
+import contextlib
+import copy
+import logging
+
+import numpy as np
+import pytest
+import safetensors.numpy
+import torch
+from torch import nn
+from torch.nn import functional
+
+from tests.support.cluster import run_cluster
+from tests.support.frameworks import run_store
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
+from volary import InputError, Trainer
+from volary.integrations import flower
+from volary.trainer.pytorch import TorchTrainer
+from volary.trainer.state import StateDirectory
+
+pytestmark = pytest.mark.integration
+
+ROW_COUNT, COMMON, COMPROMISED, UNKNOWN = 600, 0, 1, -1
+SUPPORTED_ROWS = [COMMON, COMPROMISED]
+SINGLE_FRAUD_ROWS = range(2, 12)
+MERCHANTS = torch.tensor([COMMON] * 1500 + [COMPROMISED] * 40 + [*SINGLE_FRAUD_ROWS, *range(2, ROW_COUNT)])
+LABELS = ((torch.arange(len(MERCHANTS)) >= 1500) & (torch.arange(len(MERCHANTS)) < 1550)).float()
+AMOUNTS = torch.randn(len(MERCHANTS), generator=torch.Generator().manual_seed(0))
+
+
+class Network(nn.Module):
+    def __init__(self, kind="embedding", class_count=1):
+        super().__init__()
+        torch.manual_seed(0)
+        self.kind, self.output = kind, nn.Linear(3, class_count)
+        if kind == "index":
+            self.table = nn.ParameterDict({"weight": torch.randn(ROW_COUNT, 2)})
+        else:
+            self.table = nn.Embedding(ROW_COUNT, 2)
+        self.output.bias.data[-1] = -4
+
+    def forward(self, amounts, merchants):
+        rows, mean = self.table.weight[merchants], self.table.weight.mean(0)
+        if self.kind == "fallback":
+            rows = torch.where(amounts[:, None] > 2, mean, rows)
+        elif self.kind in ("centred", "detached"):
+            rows = rows - (mean if self.kind == "centred" else mean.detach())
+        elif self.kind == "attention":
+            rows = (rows @ self.table.weight.T).softmax(1) @ self.table.weight
+        return self.output(torch.cat([amounts[:, None], rows], 1)).squeeze(1)
+
+
+def compute_focal_loss(scores, labels):
+    losses = functional.binary_cross_entropy_with_logits(scores, labels, reduction="none")
+    return (losses * (1 - (-losses).exp()) ** 2).mean()
+
+
+BCE = nn.BCEWithLogitsLoss()
+VERIFIED_LOSSES = {
+    "logits": (1, BCE),
+    "class_weight": (1, nn.BCEWithLogitsLoss(pos_weight=torch.tensor(300.0), reduction="sum")),
+    "probabilities": (1, lambda scores, labels: functional.binary_cross_entropy(scores.sigmoid(), labels)),
+    "two_classes": (2, lambda scores, labels: functional.cross_entropy(scores, labels.long())),
+}
+OTHER_LOSSES = {
+    "fraud_as_class_zero": (2, lambda scores, labels: functional.cross_entropy(scores, 1 - labels.long())),
+    "smoothing": (1, lambda scores, labels: BCE(scores, 0.02 + 0.96 * labels)),
+    "logit_penalty": (1, lambda scores, labels: BCE(scores, labels) + 0.001 * scores.square().mean()),
+    "squared_error": (1, functional.mse_loss),
+    "focal": (1, compute_focal_loss),
+}
+
+
+def train_module(module, compute_loss=BCE, trainer=None):
+    """With `trainer`, the batches are announced."""
+    optimizer = torch.optim.Adam(module.parameters(), 0.01)
+    for _ in range(3):
+        features = trainer.augment_batch((AMOUNTS, MERCHANTS), LABELS) if trainer else (AMOUNTS, MERCHANTS)
+        optimizer.zero_grad()
+        compute_loss(module(*features), LABELS).backward()
+        optimizer.step()
+
+
+def send_work(trainer):
+    trainer.submit()
+    trainer.flush()
+
+
+def list_changed_rows(cluster):
+    name = next(name for name, tensor in cluster.tensors.items() if len(tensor) == ROW_COUNT)
+    values = cluster.layout.split(cluster.call(download_model(cluster)))[name]
+    return np.flatnonzero((values != cluster.tensors[name]).any(1)).tolist()
+
+
+def check_loop(tmp_path, module, run_loop, error_pattern=None):
+    with run_store(tmp_path, module) as cluster:
+        expectation = pytest.raises(InputError, match=error_pattern) if error_pattern else contextlib.nullcontext()
+        with TorchTrainer(cluster.config, module) as trainer, expectation:
+            trainer.synchronize()
+            run_loop(trainer)
+            send_work(trainer)
+        assert list_changed_rows(cluster) == ([] if error_pattern else SUPPORTED_ROWS)
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+@pytest.mark.parametrize("name", VERIFIED_LOSSES | OTHER_LOSSES)
+def test_labels_are_verified_or_announced(tmp_path, name, is_announced):
+    class_count, compute_loss = (VERIFIED_LOSSES | OTHER_LOSSES)[name]
+    module, pattern = Network(class_count=class_count), "labels are unknown.*augment_batch"
+    check_loop(
+        tmp_path,
+        module,
+        lambda trainer: train_module(module, compute_loss, trainer if is_announced else None),
+        None if is_announced or name in VERIFIED_LOSSES else pattern,
+    )
+
+
+def test_announced_labels_with_fraud_as_zero_are_refused(tmp_path):
+    def run_loop(trainer):
+        BCE(module(*trainer.augment_batch((AMOUNTS, MERCHANTS), 1 - LABELS)), 1 - LABELS).backward()
+        torch.optim.SGD(module.parameters(), 0.1).step()
+
+    check_loop(tmp_path, module := Network(), run_loop, "may therefore not be fraud")
+
+
+@pytest.mark.parametrize("kind", ["fallback", "centred", "attention", "detached"])
+def test_score_that_reads_the_whole_table_is_refused(tmp_path, kind):
+    module, pattern = Network(kind), None if kind == "detached" else "more of its rows"
+    check_loop(tmp_path, module, lambda trainer: train_module(module, trainer=trainer), pattern)
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+@pytest.mark.parametrize("kind", ["embedding", "index"])
+def test_loop_that_trains_a_copy_needs_announced_batches(tmp_path, kind, is_announced):
+    def run_loop(trainer):
+        train_module(local_module := copy.deepcopy(module), trainer=trainer if is_announced else None)
+        module.load_state_dict(local_module.state_dict())
+
+    check_loop(tmp_path, module := Network(kind), run_loop, None if is_announced else "'table.weight'.*augment_batch")
+
+
+def test_refused_claim_keeps_the_filter(tmp_path):
+    def run_loop(trainer):
+        with pytest.raises(InputError, match="no privacy policy"):
+            trainer.claim_budget()
+        train_module(module)
+
+    check_loop(tmp_path, module := Network(), run_loop)
+
+
+@pytest.mark.parametrize("kind", ["embedding", "index"])
+def test_saved_work_has_the_supported_rows(tmp_path, kind):
+    with run_store(tmp_path, Network(kind)) as cluster:
+        with TorchTrainer(cluster.config, module := Network(kind)) as trainer:
+            trainer.synchronize()
+            train_module(module)
+        for is_sent in (False, True):
+            with TorchTrainer(cluster.config, Network(kind)) as trainer:
+                trainer.synchronize()
+                if is_sent:
+                    send_work(trainer)
+        assert list_changed_rows(cluster) == SUPPORTED_ROWS
+
+
+def test_unfiltered_work_of_an_earlier_release_has_no_row(tmp_path):
+    with run_store(tmp_path, Network("index")) as cluster:
+        with TorchTrainer(cluster.config, Network("index")) as trainer:
+            trainer.synchronize()
+        with contextlib.closing(StateDirectory(cluster.config.state_directory, trainer.member_id)) as directory:
+            file = directory.take_residual(cluster.layout.size)
+            file.values[:], file.base_version, file.last_sequence = 0.1, 0, 0
+            file.save_values()
+        with TorchTrainer(cluster.config, module := Network("index")) as trainer:
+            trainer.synchronize()
+            send_work(trainer)
+        assert list_changed_rows(cluster) == [] and module.output.bias.item() == pytest.approx(-3.9, abs=0.02)
+
+
+class Client:
+    def __init__(self, module, compute_loss=BCE):
+        self._modules, self._compute_loss = [module], compute_loss
+
+    def get_parameters(self, config):
+        return [tensor.numpy().copy() for tensor in self._modules[0].state_dict().values()]
+
+    def fit(self, parameters, config):
+        [module] = self._modules
+        module.load_state_dict(dict(zip(module.state_dict(), map(torch.tensor, parameters), strict=True)))
+        train_module(module, self._compute_loss)
+        return self.get_parameters({}), 1, {}
+
+
+@pytest.mark.parametrize("kind", ["embedding", "index"])
+@pytest.mark.parametrize("source", ["attribute", "module", "supported_rows", "unknown_module", "unknown_labels"])
+def test_flower_client_sends_the_supported_rows(tmp_path, kind, source):
+    client = Client(module := Network(kind), functional.mse_loss if source == "unknown_labels" else BCE)
+    client.network = module if source in ("attribute", "unknown_labels") else None
+    options = {"module": {"module": module}, "supported_rows": {"supported_rows": {2: SUPPORTED_ROWS}}}.get(source, {})
+    flower.save_initial_model(client.get_parameters({}), path := tmp_path / "initial.safetensors")
+    is_refused = source.startswith("unknown")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=safetensors.numpy.load_file(path)) as cluster:
+        with pytest.raises(InputError, match="supported_rows") if is_refused else contextlib.nullcontext():
+            flower.run_client(create_trainer_config(cluster), client, 2, **options)
+        assert list_changed_rows(cluster) == ([] if is_refused else SUPPORTED_ROWS)
+
+
+@pytest.mark.parametrize(
+    "has_categories",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a warning"))],
+)
+def test_numpy_table_needs_its_supported_rows(tmp_path, has_categories, caplog):
+    tensors = {"table": np.zeros((ROW_COUNT, 2), np.float32)}
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=copy.deepcopy(tensors)) as cluster:
+        with Trainer(create_trainer_config(cluster), tensors) as trainer:
+            trainer.synchronize()
+            if has_categories:
+                trainer.augment_batch((AMOUNTS.numpy(), MERCHANTS.numpy()), LABELS.numpy())
+            tensors["table"][:12] += 1
+            with pytest.raises(InputError, match="set_supported_rows"), caplog.at_level(logging.WARNING):
+                trainer.submit()
+                assert "set_supported_rows" in caplog.text
+            trainer.set_supported_rows("table", SUPPORTED_ROWS)
+            send_work(trainer)
+        assert list_changed_rows(cluster) == SUPPORTED_ROWS

@@ -1,0 +1,150 @@
+"""An update is the loop's work since its base: no optimizer state or bank's constant adds to it."""
+
+import functools
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from tests.support.cluster import run_cluster
+from tests.support.frameworks import read_head_weight, run_store
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, poll_until, roll_back
+from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
+from volary.trainer.torch_distributed import DistributedTrainer
+from volary.trainer.torch_optimizers import reset_optimizer
+
+pytestmark = pytest.mark.integration
+
+
+class AveragingOptimizer(torch.optim.Optimizer):
+    """The parameters approach a second sequence of weights, as in schedule-free SGD."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            iterate = self.state[parameter].setdefault("iterate", parameter.detach().clone())
+            parameter.detach().lerp_(iterate.sub_(self.defaults["lr"] * parameter.grad), 0.8)
+
+
+class Lookahead(torch.optim.Adam):
+    """Its slow weights are in the state of a stock optimizer."""
+
+    def step(self):
+        super().step()
+        for parameter in self.param_groups[0]["params"]:
+            slow = self.state[parameter].setdefault("slow", parameter.detach().clone())
+            if self.state[parameter]["step"] % 3 == 0:
+                parameter.detach().copy_(slow.lerp_(parameter.detach(), 0.5))
+
+
+OPTIMIZERS = {
+    "momentum": functools.partial(torch.optim.SGD, momentum=0.9),
+    "adam": torch.optim.Adam,
+    "adagrad": torch.optim.Adagrad,
+    "averaging": AveragingOptimizer,
+    "lookahead": Lookahead,
+}
+
+
+def create_module():
+    module = nn.ModuleDict({"linear": nn.Linear(16, 1, bias=False)})
+    nn.init.ones_(module.linear.weight)
+    return module
+
+
+def send_steps(trainer, module, optimizer, columns):
+    """Only the weights of `columns` have a gradient."""
+    for _ in range(10):
+        trainer.synchronize()
+        optimizer.zero_grad()
+        (-module.linear.weight[0, columns].sum()).backward()
+        optimizer.step()
+    assert trainer.submit() is not None
+    return trainer.flush().version
+
+
+@pytest.mark.parametrize("trainer_class", [TorchTrainer, DistributedTrainer])
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_optimizer_does_not_undo_a_rollback(tmp_path, name, is_resumed, trainer_class):
+    optimizer = OPTIMIZERS[name]((module := create_module()).parameters(), 0.01)
+    with run_store(tmp_path, module) as cluster:
+        with trainer_class(cluster.config, module) as trainer:
+            send_steps(trainer, module, optimizer, slice(8))
+            version = cluster.call(roll_back(cluster, 0))
+            if not is_resumed:
+                poll_until(lambda: trainer.synchronize() == version)
+                send_steps(trainer, module, optimizer, slice(8, None))
+        if is_resumed:
+            with trainer_class(cluster.config, module) as trainer:
+                send_steps(trainer, module, optimizer, slice(8, None))
+        weight = read_head_weight(cluster)[0]
+    assert weight[:8] == pytest.approx(1, abs=1e-5) and (weight[8:] > 1.01).all()
+
+
+@pytest.mark.parametrize("trainer_class", [TorchTrainer, DistributedTrainer])
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("name", ["averaging", "lookahead"])
+def test_optimizer_keeps_the_work_of_another_bank(tmp_path, name, is_resumed, trainer_class):
+    def train_other_bank():
+        with TorchTrainer(create_trainer_config(cluster, 1), other := create_module()) as other_trainer:
+            version = send_steps(other_trainer, other, torch.optim.SGD(other.parameters(), 0.01), slice(8))
+        return version, read_head_weight(cluster)[0, :8]
+
+    optimizer = OPTIMIZERS[name]((module := create_module()).parameters(), 0.01)
+    with run_store(tmp_path, module) as cluster:
+        with trainer_class(cluster.config, module) as trainer:
+            send_steps(trainer, module, optimizer, slice(8, None))
+            version, expected = train_other_bank()
+            if not is_resumed:
+                poll_until(lambda: trainer.synchronize() == version)
+                send_steps(trainer, module, optimizer, slice(8, None))
+        if is_resumed:
+            with trainer_class(cluster.config, module) as trainer:
+                send_steps(trainer, module, optimizer, slice(8, None))
+        assert (expected > 1.05).all() and read_head_weight(cluster)[0, :8] == pytest.approx(expected, abs=1e-4)
+
+
+def test_moments_survive_new_versions_and_another_model_keeps_its_own(tmp_path):
+    module, other = create_module(), nn.Linear(3, 3)
+    optimizer, other_optimizer = torch.optim.Adam(module.parameters()), torch.optim.Adam(other.parameters())
+    other(torch.ones(3)).sum().backward()
+    with run_store(tmp_path, module) as cluster, TorchTrainer(cluster.config, module) as trainer:
+        for _ in range(2):
+            send_steps(trainer, module, optimizer, slice(8))
+            other_optimizer.step()
+        assert optimizer.state[module.linear.weight]["step"] == 20
+        trainer.synchronize(discard_work=True)
+        other_optimizer.step()
+    assert other_optimizer.state[other.bias]["step"] == 3
+
+
+def test_reset_gives_adagrad_the_state_of_its_constructor():
+    optimizer = torch.optim.Adagrad([parameter := nn.Parameter(torch.ones(2))], initial_accumulator_value=0.5)
+    parameter.grad = torch.ones(2)
+    optimizer.step()
+    reset_optimizer(optimizer)
+    assert optimizer.state[parameter]["sum"].tolist() == [0.5, 0.5] and optimizer.state[parameter]["step"] == 0
+
+
+@pytest.mark.parametrize("is_in_version_zero", [False, True])
+@pytest.mark.parametrize(
+    ("loss_class", "name"),
+    [(nn.BCEWithLogitsLoss, "pos_weight"), (nn.CrossEntropyLoss, "weight"), (nn.NLLLoss, "weight")],
+)
+def test_class_weight_stays_local(tmp_path, loss_class, name, is_in_version_zero):
+    """Release 0.8.0 wrote the founder's weight into version 0."""
+    module = create_module()
+    module["loss"] = loss_class(**{name: torch.full((2,), 500.0)})
+    tensors = {name: tensor.copy() for name, tensor in read_shared_tensors(module).items()}
+    assert list(tensors) == ["linear.weight"]
+    if is_in_version_zero:
+        tensors[f"loss.{name}:state"] = np.full(2, 20, np.float32)
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
+        config = create_trainer_config(cluster)
+        with TorchTrainer(config, module) as trainer:
+            send_steps(trainer, module, torch.optim.SGD(module.parameters(), 0.01), slice(8))
+    assert getattr(module.loss, name).tolist() == [500, 500]
