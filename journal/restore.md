@@ -159,3 +159,13 @@ deltas cannot replace.
 - `sign` and the offline audit read the whole chain, and keep one hash for each version in memory. Backups are not incremental.
 - The epoch's replicas keep their IDs and URLs. With none of their keys left, create a new consortium from `export --backup`.
 - If the manifest of version n + 1 is on no disk and no ledger names n, nothing proves that n was committed, so it needs `--version`.
+
+## Three faults that no restore can avoid
+
+`sign` is a function of its sources and the clock. Each fault has two histories that give it the same input and need different outputs.
+
+| Fault | The two histories | Why neither output serves both |
+|---|---|---|
+| A revocation that no source has | After the backup, an admin did or did not revoke a trainer | Refusing the trainer in the first means refusing every member of every backup until an admin confirms it, and that admin's files are what is missing. A trainer's roster ends the doubt, unless its signer is unknown: a revoked admin could have signed the same |
+| An unknown epoch whose clocks were all ahead | That epoch exists with any number, or does not exist | For each number that `sign` could choose, the first history has a higher one. A fixed lead only moves the bound, since the earlier restore would have added it too |
+| Numbers that a recovery by 0.6.0 lost | The versions below the recorded number were reused, or are the original ones | Both leave a valid chain and the same ledger, and 0.6.0 kept nothing of the lost history. Withdrawing them all would withdraw the whole earlier chain, with its pins |

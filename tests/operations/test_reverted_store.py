@@ -143,6 +143,26 @@ def test_witness_after_the_restore_withdraws_the_numbers_that_were_used_again(st
     assert store.call(download_model(store)).size
 
 
+def test_witness_without_a_common_hash_withdraws_the_numbers_that_were_sealed_much_later(store, monkeypatch):
+    with monkeypatch.context() as patch:
+        clock = SimpleNamespace(time=lambda: time.time() - 600, monotonic=time.monotonic)
+        patch.setattr("volary.store.commit.committer.time", clock)
+        store.call(store.commit_versions())
+        witness = lose_versions(store, 5)
+    store.call(store.commit_versions(2))
+    store.call(restore_store(store))
+    present_witness(store, witness)
+    assert list_exportable_versions(store, 4) == [1, 2]
+
+
+def test_witness_of_versions_after_a_backup_withdraws_none_from_a_fast_clock(store, monkeypatch):
+    commit_with_clock(store, monkeypatch, 280)
+    witness = lose_versions(store, 4)
+    store.call(restore_store(store))
+    present_witness(store, witness)
+    assert list_exportable_versions(store, 3) == [1, 2]
+
+
 @pytest.mark.parametrize(
     ("change", "command", "reused_count"),
     [

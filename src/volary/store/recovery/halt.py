@@ -27,15 +27,18 @@ from volary.store.recovery.epochs import MAX_CLOCK_DIFFERENCE_SECONDS
 logger = logging.getLogger(__name__)
 
 
-def find_reused_versions(head: Head, lost_data: bytes, manifests: Iterable[bytes], unix_time: float) -> Iterator[int]:
+def find_reused_versions(
+    head: Head, lost_data: bytes, manifests: Iterable[bytes], unix_time: float, margin_seconds: float = 0.0
+) -> Iterator[int]:
     """Yield the versions of `manifests`, newest first, that are no ancestors of `head`, the manifest `lost_data`.
 
     Hashes decide for the head and its parent. An earlier version is reused if it was sealed after the head, since a
     revert follows every commit that it loses. A seal time in the future is that of a wrong clock, and proves nothing.
+    Nor does one within `margin_seconds` after the head's.
     """
     if compute_hash(lost_data) != head.hash or (lost := decode_object(lost_data, Manifest)).seal is None:
         return
-    lost_hashes, lost_time = {head.version: head.hash, head.version - 1: lost.parent}, lost.seal.time
+    lost_hashes, lost_time = {head.version: head.hash, head.version - 1: lost.parent}, lost.seal.time + margin_seconds
     for data in manifests:
         manifest = decode_object(data, Manifest)
         if manifest.version in lost_hashes:
@@ -126,15 +129,20 @@ class WitnessChecker:
 
     def _list_earlier_reuses(self, head: Head, manifest: bytes) -> VersionRanges:
         """Return the numbers that `head`, of an earlier epoch, shows to name two models. The admin has accepted the
-        loss, so they are withdrawn without a halt. That needs a hash as proof: most lost heads follow the last version.
+        loss, so they are withdrawn without a halt. Most lost heads follow the last version, so unless a hash shows a
+        revert, the seal times must differ by more than the clocks may.
         """
         view = self._ledger.view
-        if head.epoch >= view.control.epoch or self._chain.get_hash(head.version - 1) is None:
+        if head.epoch >= view.control.epoch:
             return ()
-        pages = (self._chain.get_manifests(version, version) for version in range(head.version - 1, 0, -1))
+        last_version, margin_seconds = head.version - 1, 0.0
+        if self._chain.get_hash(last_version) is None:
+            gap_starts = (first for first, last in view.get_lost_versions() if first <= last_version <= last)
+            last_version, margin_seconds = next(gap_starts, 1) - 1, MAX_CLOCK_DIFFERENCE_SECONDS
+        pages = (self._chain.get_manifests(version, version) for version in range(last_version, 0, -1))
         earlier = itertools.chain.from_iterable(itertools.takewhile(bool, pages))
         manifests = itertools.chain(self._chain.get_manifests(head.version, head.version), earlier)
-        reused = collect_ranges(find_reused_versions(head, manifest, manifests, time.time()))
+        reused = collect_ranges(find_reused_versions(head, manifest, manifests, time.time(), margin_seconds))
         return subtract_ranges(reused, view.get_lost_versions())
 
     def _iterate_manifests(self, max_version: int) -> Iterator[bytes]:
