@@ -196,3 +196,11 @@ def test_embedded_replica_with_an_etcd_table_is_refused(store):
     store.configs[0] = replace(store.configs[0], etcd=EtcdConfig())
     with pytest.raises(InputError, match=r"remove \[etcd\]"):
         sign_prepared(store)
+
+
+def test_outputs_of_prepare_and_sign_export_their_head(store, run_volary):
+    store.call(stop_replicas(store))
+    (prepared,) = prepare_replicas(store, [0])
+    epoch, report = sign_epoch(store, [prepared])
+    for path, version in ((prepared, 2), (epoch, report.epoch)):
+        assert f"Wrote version {version} " in run_volary(f"export admin.toml model --backup {path}")

@@ -116,21 +116,19 @@ def _check_reports(history: History, verifier: Verifier, report: AuditReport) ->
 def _find_backup_head(directory: Path, history: History) -> int:
     """Return the version that `store backup` reported, or the head of a data directory, whether it is intact or not."""
     description, ledger = read_description(directory), history.ledger
-    is_recorded = description.version is not None and description.checksum == description.compute_checksum()
-    is_ledger_lost = (
-        ledger.head.version < (description.version or 0) if is_recorded else list_damaged_ledgers(directory)
-    )
-    if is_ledger_lost or not ledger.is_initialized:
+    if not description.is_intact:
+        raise IntegrityError(f"the description of {directory} is damaged; use another backup, or pass --version")
+    if not ledger.is_initialized or ledger.head.version < (description.version or 0) or list_damaged_ledgers(directory):
         raise IntegrityError(
             f"the ledger of {directory}, which names its head, is damaged or missing; use another backup"
         )
-    if description.checksum and not is_recorded:
-        raise IntegrityError(f"the description of {directory} is damaged; use another backup, or pass --version")
+    if description.version is not None:
+        return description.version
     versions = description.complete_versions or ((0, ledger.head.version),)
     versions = subtract_ranges(versions, [*history.lost_versions, (ledger.head.version + 1, versions[-1][1])])
     if not versions:
         raise InputError(f"{directory} holds no version up to its head, version {ledger.head.version}")
-    return description.version if description.version is not None else versions[-1][1]
+    return versions[-1][1]
 
 
 def export_backup(directory: Path, verifier: Verifier, output: Path, version: int | None, is_best: bool) -> str:

@@ -77,6 +77,10 @@ class BackupDescription(msgspec.Struct):
     def compute_checksum(self) -> str:
         return compute_hash(encode_object(msgspec.structs.replace(self, checksum="")))
 
+    @property
+    def is_intact(self) -> bool:
+        return not (self.checksum or self.file_hashes) or self.checksum == self.compute_checksum()
+
 
 class BackupSummary(msgspec.Struct, frozen=True):
     version: int
@@ -140,7 +144,7 @@ def list_damaged_files(directory: Path) -> list[str]:
     """Return the relative path of each file that is missing or differs from its hash, also if no version needs it."""
     description, reader = read_description(directory), FileReader()
     names = set(list_damaged_ledgers(directory))
-    if (description.checksum or description.file_hashes) and description.checksum != description.compute_checksum():
+    if not description.is_intact:
         return sorted({*names, DESCRIPTION_NAME})
     paths = _list_hashed_files(directory)
     hashes = {str(path.relative_to(directory)): name for path in paths if (name := _get_named_hash(path))}
