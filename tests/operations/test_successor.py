@@ -1,5 +1,6 @@
 """A successor model runs beside its predecessor with the same certificates, and neither accepts the other's objects."""
 
+import contextlib
 import functools
 import itertools
 import json
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 import volary
 from tests.support.interruption import run_interrupted
+from tests.support.trainers import poll_until
 from volary.cli.common import run_with_client
 from volary.client.store_client import StoreClient
 from volary.configuration import load_config, save_config
@@ -272,3 +274,27 @@ def test_successor_under_a_privacy_policy_keeps_the_dates_of_the_records(run_vol
         create_successor("--schema next.toml")
     Path("next.toml").write_text('numeric_columns = ["amount", "distance"]')
     create_successor("--schema next.toml")
+
+
+def test_successor_starts_with_the_buffer_size_that_its_predecessor_has_reached(run_volary, create_successor):
+    names = [f"second/trainer{index}" for index in range(4)]
+    run_volary("consortium request " + " ".join(names))
+    run_volary("consortium add consortium/admin.toml --bank second " + " ".join(f"{name}.csr" for name in names))
+    with contextlib.ExitStack() as stack:
+        trainers = {}
+        for name in ["lab/trainer", *names]:
+            tensors = safetensors.numpy.load_file("old.safetensors")
+            trainers[stack.enter_context(volary.Trainer(f"{name}.toml", tensors))] = tensors
+
+        def has_reached_buffer_size():
+            for trainer, tensors in trainers.items():
+                trainer.synchronize()
+                tensors["layer0.bias"] += 0.001
+                trainer.submit()
+            seal = trainer._session.shared.head.manifest.seal
+            return seal is not None and seal.buffer_size == 4
+
+        poll_until(has_reached_buffer_size)
+    create_successor()
+    parameters = json.loads(run_volary("status consortium/admin-next.toml --json"))["parameters"]
+    assert (parameters["buffer_size"], parameters["max_byzantine_count"]) == (4, 1)

@@ -37,7 +37,7 @@ from volary.fraud.model.warm_start import change_schema, find_holdout_columns, i
 from volary.operations.admin_log import open_admin_log
 from volary.operations.lost_rosters import check_no_change_is_lost
 from volary.operations.model_files import InitialModel, load_initial_model, read_exported_version
-from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
+from volary.operations.successor import SuccessorPlan, create_successor, raise_minimum, transfer_tensors
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster
 from volary.trainer.constant_buffers import transfer_constants
@@ -95,6 +95,7 @@ async def _fetch_predecessor(
     await check_no_change_is_lost(client, await open_admin_log(client, credentials))
     head = await client.poll_head()
     roster, signed = await client.get_roster()
+    roster = raise_minimum(roster, head.manifest.seal)
     if exported_version is None or not await is_version_in_chain(client, head, *exported_version):
         return roster, signed.chain_id, UNKNOWN_RULE_VERSION
     genesis = await fetch_genesis(client, head)

@@ -30,8 +30,9 @@ from volary.operations.node_files import (
     write_roster_file,
 )
 from volary.operations.sibling_chains import check_addresses_unused, read_sibling_rosters
+from volary.protocol.chain import Seal
 from volary.protocol.errors import InputError
-from volary.protocol.roster import Role, Roster
+from volary.protocol.roster import MinimumParameters, Role, Roster
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,31}")
 
@@ -105,6 +106,16 @@ def _check_unused(paths: list[Path]) -> None:
     for path in paths:
         if any(path.iterdir()) if path.is_dir() else path.exists():
             raise InputError(f"{path} exists; an existing model is never overwritten")
+
+
+def raise_minimum(roster: Roster, seal: Seal | None) -> Roster:
+    """Keep the K and f that the predecessor has reached. A successor's ledger begins without any started trainer."""
+    parameters = roster.parameters
+    if seal is None or (minimum := parameters.minimum) is UNSET:
+        return roster
+    buffer_size = min(max(minimum.buffer_size, seal.buffer_size), parameters.buffer_size)
+    byzantine_count = min(max(minimum.max_byzantine_count, seal.max_byzantine_count), parameters.max_byzantine_count)
+    return replace(roster, parameters=replace(parameters, minimum=MinimumParameters(buffer_size, byzantine_count)))
 
 
 def transfer_tensors(exported: InitialModel, model: InitialModel) -> list[str]:
