@@ -8,6 +8,6 @@
 
 **Fix.** The floating-point buffers of loss modules stay local, also in a consortium whose version 0 has them. A negative variance raises an error before anything is clamped, and `variance_indices` names the variances.
 
-**Open.** A Flower client that exchanges its whole `state_dict` still shares such a weight.
+**Limit.** A Flower client keeps its own weight too, but version 0 is written from unnamed arrays, and so shows the founder's.
 
 **Tests.** `test_class_weight_stays_local`, and the tests of variances in `tests/integrations/test_flower.py`.

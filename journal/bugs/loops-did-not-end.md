@@ -8,6 +8,7 @@ Two ranks with unequal numbers of batches blocked inside `join()`, and so did a 
 **Cause.** `flush()` had no timeout in the first two, and the callbacks let `UnavailableError` through. A rank that has joined serves only DDP's collectives, and a reply did not name its call.
 
 **Fix.** All integrations end with `finish_updates`, which has a timeout and turns an outage into a warning. Inside a `Join`, a `DistributedTrainer` call first counts the active ranks with the collective in which a joined rank waits, and raises if one is missing. So does a call that differs from rank 0's.
+Ending a Flower client's rounds at the timeout was built first. It would stop every client of a consortium whose buffer takes minutes to fill, so the rounds continue without waiting.
 Raising at every call inside a `Join` was built first, and broke loops with equal numbers of batches.
 Implementing `Joinable` was not built: a joined rank's hook runs once per batch, and a loop makes a varying number of calls.
 

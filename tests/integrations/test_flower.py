@@ -6,7 +6,7 @@ import safetensors.numpy
 import torch
 
 from tests.support.cluster import run_cluster
-from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
 from volary import InputError
 from volary.integrations.flower import run_client, save_initial_model
 
@@ -68,13 +68,23 @@ def test_wrong_arrays_are_refused(cluster):
 
 
 def test_client_returns_if_no_other_fills_the_buffer(tmp_path, caplog):
-    save_initial_model(arrays := (client := Client()).get_parameters({}), path := tmp_path / "initial.safetensors")
-    expected = [array.copy() for array in arrays]
+    save_initial_model((client := Client()).get_parameters({}), path := tmp_path / "initial.safetensors")
     with run_cluster(tmp_path, tensors=safetensors.numpy.load_file(path)) as cluster:
         for _ in range(2):
-            result = run_client(create_trainer_config(cluster), client, 3, flush_timeout_seconds=0.1)
-            np.testing.assert_equal(result[5:], expected[5:])
-    assert len(client.configs) == 1 and caplog.text.count("up to 0.1 s") == 2
+            run_client(create_trainer_config(cluster), client, 3, flush_timeout_seconds=0.1)
+    assert len(client.configs) == 6 and caplog.text.count("no outcome of an update is known") == 7
+
+
+def test_class_weight_stays_local(tmp_path):
+    def create_client(weight):
+        (client := Client()).network[1].loss = torch.nn.BCEWithLogitsLoss(pos_weight=torch.tensor(weight))
+        return client
+
+    save_initial_model(create_client(20.0).get_parameters({}), path := tmp_path / "initial.safetensors")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=safetensors.numpy.load_file(path)) as cluster:
+        result = run_client(create_trainer_config(cluster), client := create_client(500.0), 2)
+        assert cluster.layout.split(cluster.call(download_model(cluster)))["00007"] == 20
+    assert result[7] == client.network[1].loss.pos_weight == 500
 
 
 def test_vector_with_negative_values_is_no_variance(tmp_path):

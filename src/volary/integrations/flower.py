@@ -3,6 +3,7 @@
 import itertools
 import os
 import sys
+import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
@@ -54,41 +55,38 @@ def run_client(
     `initial_arrays` give the shapes for a client without `get_parameters`. `create_fit_config` receives the round
     number, from 1. `on_outcome` receives each update's outcome and the resulting version, for `client.evaluate`.
     `module` is the PyTorch module that `fit` trains, if it is no attribute of `client`. `supported_rows` has, by the
-    index of an array, the rows of any other lookup table that updates may have. With a `round_count`, the rounds end
-    early once an update has had no outcome for `flush_timeout_seconds`, as when the other clients have finished.
+    index of an array, the rows of any other lookup table that updates may have. Once an update has had no outcome for
+    `flush_timeout_seconds`, as when the other clients have finished, the rounds continue from the local result.
     """
     arrays = list(map(np.asarray, client.get_parameters({}) if initial_arrays is None else initial_arrays))
     names = list_names(arrays, variance_indices)
     tensors = convert_to_tensors(arrays, names)
     parameters = _create_parameters(tensors, client, module)
+    local_indices = parameters.find_local_indices(arrays)
+    shared_names = {index: name for index, name in names.items() if index not in local_indices}
     for index, rows in (supported_rows or {}).items():
         parameters.set_supported_rows(names.get(index, str(index)), rows)
     # `fit` derives its result from its argument by contract, and may converge far from it.
     with parameters.observe_training(), Trainer(config, parameters, is_jump_check_enabled=False) as trainer:
-
-        def wait_for_outcome() -> Outcome | None:
-            outcome = finish_updates(trainer, False, flush_timeout_seconds)
-            while round_count is None and trainer.has_pending_update:
-                outcome = finish_updates(trainer, False, flush_timeout_seconds)
-            return outcome
-
+        deadline = time.monotonic() + flush_timeout_seconds
         if trainer.has_pending_update:  # An earlier process has left an update.
-            wait_for_outcome()
-        if trainer.has_pending_update:
+            finish_updates(trainer, False, flush_timeout_seconds)
             trainer.synchronize()
         else:
             trainer.flush()
         for round_number in itertools.islice(itertools.count(1), round_count):
-            if trainer.has_pending_update:
-                break
             trainer.synchronize()
-            trained_arrays = client.fit(convert_to_arrays(tensors, arrays, names), create_fit_config(round_number))[0]
+            trained_arrays = client.fit(
+                convert_to_arrays(tensors, arrays, shared_names), create_fit_config(round_number)
+            )[0]
             if (shapes := list(map(np.shape, trained_arrays))) != (expected := list(map(np.shape, arrays))):
                 raise InputError(f"fit returned arrays of shapes {shapes}, expected {expected}")
-            tensors |= convert_to_tensors(arrays := trained_arrays, names)
-            update_id, outcome = trainer.submit(), wait_for_outcome()
-            on_outcome(outcome if update_id else None, convert_to_arrays(tensors, arrays, names))
-    return convert_to_arrays(tensors, arrays, names)
+            tensors |= convert_to_tensors(arrays := trained_arrays, shared_names)
+            if (update_id := trainer.submit()) is not None:
+                deadline = time.monotonic() + flush_timeout_seconds
+            outcome = finish_updates(trainer, False, max(0.0, deadline - time.monotonic()))
+            on_outcome(outcome if update_id else None, convert_to_arrays(tensors, arrays, shared_names))
+    return convert_to_arrays(tensors, arrays, shared_names)
 
 
 def _create_parameters(tensors: Mapping[str, FloatArray], client: NumPyClient, module: Any) -> ClientParameters:

@@ -24,6 +24,10 @@ class ClientParameters(GuardedArrayParameters):
     def observe_training(self) -> AbstractContextManager[None]:
         return contextlib.nullcontext()
 
+    def find_local_indices(self, arrays: Sequence[NDArray[Any]]) -> Collection[int]:
+        """Return the floating-point arrays that belong to this bank."""
+        return ()
+
     def _describe_remedy(self, name: str) -> str:
         return (
             "pass the PyTorch module that `fit` trains as `module` to run_client, or pass"

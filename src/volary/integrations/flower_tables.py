@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.nn.modules.loss import _Loss
 from torch.nn.modules.module import register_module_forward_pre_hook
 
 from volary.codec.layout import FloatArray, Layout
@@ -35,6 +36,16 @@ class TorchClientParameters(ClientParameters):
         with contextlib.closing(self._guard), register_module_forward_pre_hook(self._find_foreign_table):
             self._guard.install_hooks()
             yield
+
+    def find_local_indices(self, arrays: Sequence[NDArray[Any]]) -> Collection[int]:
+        """Return the class weights of losses, if `arrays` are the `state_dict` of a module."""
+        losses = (part for part in self._root.modules() if isinstance(part, _Loss))
+        weight_ids = {id(buffer) for loss in losses for buffer in loss.buffers(recurse=False)}
+        for module in self._root:
+            tensors = list(module.state_dict(keep_vars=True).values())
+            if [getattr(tensor, "shape", None) for tensor in tensors] == [array.shape for array in arrays]:
+                return [index for index, tensor in enumerate(tensors) if id(tensor) in weight_ids]
+        return ()
 
     def list_filtered_names(self) -> Collection[str]:
         shapes = {tuple(tensor.shape) for tensor in self._guard.list_guarded_tensors()}
