@@ -27,6 +27,7 @@ from tests.support.trainers import (
 )
 from volary.configuration import save_config
 from volary.fraud.model.network import FraudModel, encode_specification
+from volary.fraud.training.private import training
 from volary.integrations.opacus import PrivateOptimizer
 from volary.privacy.accounting import compute_noise_multiplier
 from volary.protocol.errors import InputError, VolaryError
@@ -200,11 +201,11 @@ def test_minority_of_fast_clocks_does_not_move_the_time_of_the_store(tmp_path, m
 
 
 def test_trainer_with_another_state_directory_keeps_the_policy_and_the_dates_of_its_key(cluster, clock, tmp_path):
-    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+    with RecordedTrainer(cluster, privacy=(policy := create_policy(clock.now - 1))) as trainer:
         trainer.pin_time_settings({"column": ""})
         submit_step(trainer, clock)
     with RecordedTrainer(cluster, state_directory=tmp_path / "successor") as trainer:
-        assert trainer.privacy_policy == POLICY
+        assert trainer.privacy_policy == policy
         with pytest.raises(InputError, match="budget again"):
             trainer.pin_time_settings({"column": "time"})
     fields = {"privacy": create_policy(5, 3600), "state_directory": tmp_path / "successor"}
@@ -313,11 +314,17 @@ def test_no_claim_is_returned_unless_it_is_saved(cluster, clock, monkeypatch):
             trainer.claim_budget()
 
 
+def test_policy_can_be_replaced_after_claims_outside_its_lifetimes(cluster, clock):
+    for policy in (create_policy(clock.now - 4000), create_policy(clock.now + 4000)):
+        with RecordedTrainer(cluster, privacy=policy) as trainer:
+            assert submit_step(trainer, clock).policy == policy
+
+
 def test_ledger_keeps_its_policy(cluster, clock):
-    with RecordedTrainer(cluster, privacy=POLICY) as trainer:
+    with RecordedTrainer(cluster, privacy=(policy := create_policy(clock.now - 1))) as trainer:
         submit_step(trainer, clock)
     with RecordedTrainer(cluster) as trainer:
-        assert trainer.privacy_policy == POLICY
+        assert trainer.privacy_policy == policy
     with pytest.raises(InputError, match="again"), RecordedTrainer(cluster, privacy=create_policy(5, 3600)):
         pass
 
@@ -464,6 +471,30 @@ def test_opacus_refuses_what_the_noise_does_not_cover(linear_cluster):
             optimizer.step()
         with pytest.raises(InputError, match="budget again"):
             next(optimizer.iterate_batches([0, 1], fraud_rate=1, legitimate_rate=1, times=[0, 0]))
+
+
+def test_adopted_policy_leaves_out_an_invalid_file_and_reports_it_after_a_pause(tmp_path, clock, monkeypatch):
+    def record_problem(problem):
+        problems.append(problem)
+        clock.now += 10
+        if trainer.version:
+            trainer.stop_event.set()
+
+    model, problems = FraudModel(SPECIFICATION), []
+    monkeypatch.setattr(training, "_REFRESH_SECONDS", 0.01)
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=FraudModel(SPECIFICATION).tensors) as cluster:
+        config = create_config(cluster, 0, min_submit_interval_seconds=0, privacy=create_policy(clock.now + 25))
+        (directory := tmp_path / "records").mkdir()
+        shutil.copy(config.data.path, directory)
+        (directory / "invalid.parquet").write_bytes(b"damaged")
+        data = msgspec.structs.replace(config.data, path=directory)
+        with trainer_module.Trainer(config, model.tensors, is_jump_check_enabled=False) as trainer:
+            monkeypatch.setattr(trainer, "set_data_problem", record_problem)
+            arguments = trainer, model, data, config.private_sampling, lambda: None
+            with pytest.raises(InputError, match=r"invalid\.parquet"):
+                training.run_private_training(*arguments)
+            training.run_private_training(*arguments, is_running=True)
+    assert set(problems) == {"refresh_failed"}
 
 
 def test_running_train_commands_become_private_when_the_roster_requires_it(tmp_path):

@@ -11,6 +11,7 @@ from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.records.loader import DataConfig
 from volary.fraud.training.private.records import PrivateRecords
 from volary.privacy.budget import Claim
+from volary.protocol.errors import InputError
 from volary.protocol.privacy import SECONDS_PER_DAY
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",))
@@ -46,3 +47,13 @@ def test_sample_has_all_frauds_a_share_of_the_legitimate_records_and_no_unknown_
     records.refresh_files()
     assert count_frauds(records) == 50
     assert len(records.select_records(Claim(POLICY, NOW, 1.0))) == pytest.approx(1050, abs=100)
+
+
+def test_file_is_read_again_after_a_temporary_error(tmp_path, monkeypatch):
+    write_file(tmp_path / "a.parquet", 10, [True] * 5)
+    records = PrivateRecords(DataConfig(path=tmp_path, time_column="time"), SCHEMA, POLICY, 1)
+    monkeypatch.setattr("volary.fraud.training.private.records._RETRY_INTERVAL_SECONDS", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(records, "_read_file", lambda _: InputError("input/output error"))
+        assert records.refresh_files() and records.has_errors
+    assert records.refresh_files() == [] and count_frauds(records) == 5

@@ -70,6 +70,8 @@ class Ledger(msgspec.Struct, frozen=True):
     """The highest sequence number that an update from the claims so far can have."""
     time_settings: dict[str, str] = {}
     """What gave the records their dates. Other values would give a record a second lifetime."""
+    has_spent_budget: bool = True
+    """False while every claim was outside the lifetimes, so that any policy may still replace this one."""
 
     def skip_time(self, time: float) -> Self:
         return msgspec.structs.replace(self, spent_time=max(self.spent_time, time))
@@ -78,7 +80,10 @@ class Ledger(msgspec.Struct, frozen=True):
         """`copy` may be of another model, whose sequence numbers are unrelated. The later claim has the policy."""
         earlier, later = (self, copy) if self.spent_time < copy.spent_time else (copy, self)
         settings = later.time_settings | earlier.time_settings
-        return msgspec.structs.replace(self, policy=later.policy, spent_time=later.spent_time, time_settings=settings)
+        policy = earlier.policy if earlier.has_spent_budget and not later.has_spent_budget else later.policy
+        return type(self)(
+            policy, later.spent_time, self.last_sequence, settings, self.has_spent_budget or copy.has_spent_budget
+        )
 
     def claim_time(self, now: float, seconds: float | None = None) -> tuple[Self, Claim | None]:
         """Claim `seconds`, or all unspent time. The claim is None if that much has not passed."""
@@ -86,4 +91,7 @@ class Ledger(msgspec.Struct, frozen=True):
         seconds = seconds or min(now - start_time, self.policy.lifetime_seconds)
         if seconds <= 0 or start_time + seconds > now:
             return self, None
-        return self.skip_time(math.nextafter(start_time + seconds, math.inf)), Claim(self.policy, start_time, seconds)
+        ledger = self
+        if self.policy.find_pause_end(start_time) is None:
+            ledger = msgspec.structs.replace(self, has_spent_budget=True)
+        return ledger.skip_time(math.nextafter(start_time + seconds, math.inf)), Claim(self.policy, start_time, seconds)

@@ -51,7 +51,7 @@ class PrivacyBudget:
         self._source_path = self._path if copy is None else self._copy_path
         """The file that errors name."""
         if copy is not None:
-            self._ledger = (self._ledger or Ledger(copy.policy)).merge_copy(copy)
+            self._ledger = (self._ledger or Ledger(copy.policy, has_spent_budget=False)).merge_copy(copy)
         has_private_past = self._ledger is not None or shared.directory.read_private_payload_hash() is not None
         self._is_first_use = shared.is_directory_current and not has_private_past
         """If so, the trainer's own earlier updates have spent no budget."""
@@ -84,7 +84,7 @@ class PrivacyBudget:
                 f"`privacy` has epsilon {policy.epsilon:g} and delta {policy.delta:g}, but the roster requires at most"
                 f" {required.epsilon:g} and {required.delta:g}"
             )
-        if policy and spent and not policy.can_replace(spent):
+        if policy and self._ledger and self._ledger.has_spent_budget and not policy.can_replace(self._ledger.policy):
             raise InputError(
                 f"the privacy policy would spend the budget of {self._source_path} again: set `privacy` to the policy"
                 " in that file, or to one that differs only by a lower epsilon or delta"
@@ -110,7 +110,9 @@ class PrivacyBudget:
         shared, policy = self._shared, self.get_policy()
         if policy is None:
             raise InputError("no privacy policy applies: set `privacy` in the trainer's configuration")
-        ledger = msgspec.structs.replace(self._ledger or Ledger(policy), policy=policy).skip_time(self._lock_key(now))
+        ledger = msgspec.structs.replace(
+            self._ledger or Ledger(policy, has_spent_budget=False), policy=policy
+        ).skip_time(self._lock_key(now))
         head, was_started = shared.head, self._is_started
         sequence, conflict_count = head.response.last_sequence, shared.conflict_count
         if was_started:

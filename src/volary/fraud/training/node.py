@@ -84,12 +84,14 @@ def stop_at_version(final_version: int | None, stop: threading.Event, event: eve
 def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None] = lambda: None) -> None:
     """Train until `stop` is set. It cannot interrupt the reading of the data, after which `on_ready` runs."""
     with lock_split(config.state_directory):
+        is_running = False
         if not _has_privacy_policy(config):
             try:
                 return _train_model(config, stop, on_ready)
             except PrivacyRequiredError:
                 logger.info("the roster now requires differential privacy")
-        return _train_model_privately(config, stop, on_ready)
+                is_running = True
+        return _train_model_privately(config, stop, on_ready, is_running)
 
 
 def _has_privacy_policy(config: TrainConfig) -> bool:
@@ -103,7 +105,9 @@ def _has_privacy_policy(config: TrainConfig) -> bool:
     return bool(has_local_policy(config) or asyncio.run(fetch_roster()).privacy)
 
 
-def _train_model_privately(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
+def _train_model_privately(
+    config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None], is_running: bool
+) -> None:
     try:
         from volary.fraud.training.private.training import run_private_training
     except ModuleNotFoundError as error:
@@ -113,7 +117,7 @@ def _train_model_privately(config: TrainConfig, stop: threading.Event, on_ready:
     trainer = Trainer(config, ArrayParameters(model.tensors), observer, is_jump_check_enabled=False)
     trainer.stop_event = stop
     with trainer:
-        run_private_training(trainer, model, config.data, config.private_sampling, on_ready)
+        run_private_training(trainer, model, config.data, config.private_sampling, on_ready, is_running)
 
 
 def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:

@@ -29,6 +29,8 @@ from volary.protocol.privacy import PrivacyPolicy
 
 logger = logging.getLogger(__name__)
 
+_RETRY_INTERVAL_SECONDS = 60.0
+
 
 class _FileSample(NamedTuple):
     dataset: Dataset
@@ -51,6 +53,9 @@ class PrivateRecords:
         self._range_check = RangeCheck(schema, config.differing_columns)
         self._files: dict[FileRevision, _FileSample | InputError] = {}
         self._samples: list[_FileSample] = []
+        self._retry_time = 0.0
+        self.has_errors = False
+        """Whether the last refresh has left out a file."""
 
     @property
     def time_settings(self) -> dict[str, str]:
@@ -65,8 +70,11 @@ class PrivateRecords:
         return concatenate_datasets([allocate_dataset(self._schema, 0), *parts])
 
     def refresh_files(self) -> list[InputError]:
-        """Read new and changed files. Return the errors of those that are left out."""
+        """Read new and changed files. Return the errors of those that are left out, and retried every minute."""
         errors = []
+        if (now := time.monotonic()) >= self._retry_time:
+            self._files = {file: sample for file, sample in self._files.items() if isinstance(sample, _FileSample)}
+            self._retry_time = now + _RETRY_INTERVAL_SECONDS
         try:
             files = list_files(self._config.path)
         except InputError as error:
@@ -76,7 +84,8 @@ class PrivateRecords:
         ambiguous_files = find_ambiguous_files({path: sample.digit_counts for path, sample in samples.items()})
         self._samples = [sample for path, sample in samples.items() if path not in ambiguous_files]
         file_errors = [error for error in self._files.values() if isinstance(error, InputError)]
-        return [*errors, *file_errors, *ambiguous_files.values()]
+        self.has_errors = bool(errors := [*errors, *file_errors, *ambiguous_files.values()])
+        return errors
 
     def _read_file(self, file: FileRevision) -> _FileSample | InputError:
         parts, start_times, digit_counts = [allocate_dataset(self._schema, 0)], [np.empty(0)], dict[str, DigitCounts]()

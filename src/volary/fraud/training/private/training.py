@@ -33,26 +33,35 @@ def compute_noisy_sum(model: FraudModel, dataset: Dataset, sampling: PrivateSamp
 
 
 def run_private_training(
-    trainer: Trainer, model: FraudModel, data: DataConfig, sampling: PrivateSampling, on_ready: Callable[[], None]
+    trainer: Trainer,
+    model: FraudModel,
+    data: DataConfig,
+    sampling: PrivateSampling,
+    on_ready: Callable[[], None],
+    is_running: bool = False,
 ) -> None:
-    """Train until `trainer.stop_event` is set. `trainer` is open, and its parameters are those of `model`."""
+    """Train until `trainer.stop_event` is set. `trainer` is open, and its parameters are those of `model`.
+
+    An unusable file is an error at the start, unless the process `is_running` and has just adopted the policy.
+    """
     if (policy := trainer.privacy_policy) is None:
         paths = " and ".join(str(path) for path in get_ledger_paths(trainer.config) if path.exists())
         raise InputError(f"the privacy ledger is damaged: set `privacy`, or delete {paths} to train without")
     records = PrivateRecords(data, model.specification.schema, policy, sampling.legitimate_rate)
     trainer.pin_time_settings(records.time_settings)
-    for error in records.refresh_files():
-        raise error
+    if (errors := records.refresh_files()) and not is_running:
+        raise errors[0]
     on_ready()
     logger.info("training starts with differential privacy", extra={"epsilon": policy.epsilon, "delta": policy.delta})
     with ThreadPoolExecutor(1, "records") as executor, contextlib.suppress(WaitCancelledError):
-        refresh, is_paused = executor.submit(_refresh_periodically, records, trainer), False
+        refresh, is_paused = executor.submit(_refresh_periodically, records), False
         try:
             while not trainer.stop_event.is_set() and trainer.privacy_policy:  # A closed policy raises InputError.
                 if refresh.done():
                     refresh.result()
                 try:
                     is_paused = _run_step(trainer, model, records, sampling, is_paused)
+                    _report_data_problem(trainer, records, is_paused)
                 except UnavailableError as error:
                     logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
         finally:
@@ -72,11 +81,9 @@ def _run_step(
     if not len(dataset := records.select_records(claim)):
         if not is_paused:
             logger.warning("%s; see docs/privacy.md", claim.describe_pause())
-        trainer.set_data_problem("no_records")
+        _report_data_problem(trainer, records, True)
         trainer.stop_event.wait(_REFRESH_SECONDS)
         return True
-    if is_paused:
-        trainer.set_data_problem(None)
     trainer.synchronize()
     noisy_sum = compute_noisy_sum(model, dataset, sampling, claim)
     with trainer.open_private_step():
@@ -85,12 +92,14 @@ def _run_step(
     return False
 
 
-def _refresh_periodically(records: PrivateRecords, trainer: Trainer) -> None:
+def _report_data_problem(trainer: Trainer, records: PrivateRecords, is_paused: bool) -> None:
+    trainer.set_data_problem("refresh_failed" if records.has_errors else "no_records" if is_paused else None)
+
+
+def _refresh_periodically(records: PrivateRecords) -> None:
     previous_messages: set[str] = set()
     while not records.stop.wait(_REFRESH_SECONDS):
         messages = set(map(str, records.refresh_files()))
         for message in messages - previous_messages:
             logger.error("some data is unusable and left out", extra={"error": message})
-        if messages != previous_messages:
-            trainer.set_data_problem("refresh_failed" if messages else None)
         previous_messages = messages
