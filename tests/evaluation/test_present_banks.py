@@ -129,6 +129,13 @@ def test_peak_outlasts_a_restart(tmp_path):
     assert report.peak_auprc > report.auprc
 
 
+@pytest.mark.parametrize(("fraud_counts", "max_byzantine_count"), [([1] + [500] * 6, 2), ([1] + [500] * 3, 1)])
+def test_tiny_holdout_does_not_suppress_an_alarm(fraud_counts, max_byzantine_count):
+    consortium = Consortium(fraud_counts, max_byzantine_count)
+    consortium.evaluate_versions(0.6)
+    assert consortium.evaluate_versions(0.57, 3).active_alarms
+
+
 def test_version_with_a_negative_change_is_not_the_best():
     consortium = Consortium([200] * 7)
     consortium.evaluate_versions(0.5)

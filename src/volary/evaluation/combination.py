@@ -60,8 +60,9 @@ class RobustMean:
         self.value = _compute_clipped_mean(self._values, self._weights, 2 * max_byzantine_count)
         self.winsorized_value = _compute_winsorized_mean(self._values, self._weights, *[max_byzantine_count] * 2)
         """Only f deviations of each sign are clipped, so a change at f + 1 trainers counts. It has the same bound."""
-        self.effective_fraud_count = float(1 / (self._weights**2 / counts).sum())
-        """The size of a single holdout with the same sampling error."""
+        variances = np.sort(self._weights**2 / counts)
+        self.effective_fraud_count = float(1 / variances.clip(max=variances[-1 - max_byzantine_count]).sum())
+        """The size of a single holdout with the same sampling error. Clipping also limits the f noisiest values."""
 
     def compute_lower_bound(self) -> float:
         """Return the mean without the f reports that contribute most."""

@@ -62,6 +62,8 @@ class Evaluator:
         """The version of the last rollback. It is the next reference: a later one may hold the backdoor again."""
         self.lost_versions: VersionRanges = ()
         """The numbers that a restore has skipped."""
+        self.private_hash = 0
+        """Of the tensors that the score function reads besides a version. Earlier scores hold only while it stays."""
         self.compared = ComparedVersions()
         self._layout = layout
         self._load_version = load_version
@@ -72,6 +74,7 @@ class Evaluator:
         self._probe: HoldoutProbe | None = None
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
         self._scores: HoldoutScores | None = None
+        self._scored_hash = 0
         self._suspended: tuple[ModelVersion, Resumable[EvaluationReport]] | None = None
 
     def evaluate_version(
@@ -94,7 +97,8 @@ class Evaluator:
         `receipt` is the store's newest. Without one an alarm may be active, so the references are not used or replaced.
         """
         suspended, self._suspended = self._suspended, None
-        if self._scores is None or self._scores.holdout is not holdout:
+        if self._scores is None or self._scores.holdout is not holdout or self._scored_hash != self.private_hash:
+            self._scored_hash = self.private_hash
             scorer = VersionScorer(self._load_version, holdout, is_timed=is_time_exhausted is not None)
             self._scores, suspended = HoldoutScores(holdout, scorer, self._rng), None
         if suspended is None or suspended[0] is not model:
@@ -115,8 +119,8 @@ class Evaluator:
     def _compute_report(
         self, scores: HoldoutScores, model: ModelVersion, receipt: EvaluationReceipt | None
     ) -> Resumable[EvaluationReport]:
-        holdout = scores.holdout
-        earlier_versions = self.compared.select_versions(holdout.id, model.version, receipt)
+        holdout, holdout_id = scores.holdout, scores.holdout.id ^ self.private_hash
+        earlier_versions = self.compared.select_versions(holdout_id, model.version, receipt)
         for item in self.compared.list_unscored_models(earlier_versions):
             yield from scores.compute_scores([item])
             self.compared.add_auprc(item.version, (yield from scores.measure_auprc(item, is_newest=False))[0])
@@ -144,7 +148,7 @@ class Evaluator:
         self.compared.add_model(model)
         return EvaluationReport(
             model.version,
-            holdout.id,
+            holdout_id,
             holdout.fraud_count,
             auprc,
             trigger_loss,

@@ -1,7 +1,8 @@
 """Scores global versions on the trainer's holdout, and sends the reports.
 
-The background thread copies each version that is due to a file. The user's thread scores the copy, since only it may
-touch the model, and then restores the parameters exactly.
+The background thread copies each version that is due. The user's thread scores the copy, since only it may touch the
+model, and then restores the parameters exactly. A version that the model history holds is copied only to memory, until
+it is scored: a file for each would write a terabyte a day at 50M parameters.
 """
 
 import asyncio
@@ -34,9 +35,11 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
 from volary.protocol.version_ranges import VersionRanges
+from volary.trainer import model_history
 from volary.trainer.config import TrainerConfig
 from volary.trainer.health import TrainerHealth
 from volary.trainer.model_files import ModelFile, ReferenceFiles
+from volary.trainer.model_history import HistoryReader, HistoryValues
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.scoring_budget import ScoringBudget
 from volary.trainer.shared import SharedState
@@ -80,6 +83,7 @@ class HoldoutReporter:
         self.defence = TriggerDefence(np.random.default_rng())
         self._config = config
         self._parameters = parameters
+        self._history = HistoryReader(config.state_directory / model_history.DIRECTORY_NAME)
         self._evaluator: Evaluator | None = None
         self._receipt: EvaluationReceipt | None = None
         self._last_seal_version = -1
@@ -97,6 +101,11 @@ class HoldoutReporter:
         self._downloaded_models: deque[ModelVersion] = deque(maxlen=1)
         self._best_files: ReferenceFiles | None = None
         self._saved_best_version: int | None = None
+        self._has_private_changes = False
+        """Every evaluation then scores the earlier versions again, so they are kept in files."""
+        self._previous_best_version: int | None = None
+        self._unreadable_version: int | None = None
+        """The best version when a stored version last was unreadable. The history's copy of it is not used again."""
         self._saved_peak = Peak()
         self._reports: deque[EvaluationReport] = deque(maxlen=4)
 
@@ -134,6 +143,10 @@ class HoldoutReporter:
     def copy_version(self, version: int, values: FloatArray, is_due: bool = True, is_rollback: bool = False) -> None:
         if self.holdout is None:
             return
+        if is_due and not is_rollback and not self._has_private_changes and self._is_in_history(version):
+            self._due_models.clear()
+            self._due_models.append(ModelVersion(version, values.copy()))
+            return
         try:
             file = ModelFile.create_temporary(self._config.state_directory, values)
         except OSError as error:
@@ -144,6 +157,20 @@ class HoldoutReporter:
         if is_due or is_rollback:
             self._due_models.append(ModelVersion(version, file))
 
+    def _is_in_history(self, version: int) -> bool:
+        return version != self._unreadable_version and self._history.has_version(version)
+
+    def _add_from_history(self, evaluator: Evaluator, layout: Layout, version: int) -> None:
+        evaluator.compared.add_model(ModelVersion(version, HistoryValues(self._history, layout, version)))
+
+    def _add_missing_best_version(self, evaluator: Evaluator, layout: Layout) -> None:
+        """Rebuilding takes time, so an unscored best version must have stayed, or the store must have asked for it."""
+        if self._receipt is None or (version := self._receipt.best_version) is None:
+            return
+        is_needed = self._receipt.needs_pairs or version == self._previous_best_version
+        if is_needed and version not in evaluator.compared.models and self._is_in_history(version):
+            self._add_from_history(evaluator, layout, version)
+
     def score_due_version(self, layout: Layout) -> bool:
         """For the user's thread. Return whether a report was queued."""
         if self._budget.is_exhausted(time.monotonic()):
@@ -152,8 +179,11 @@ class HoldoutReporter:
             if time.monotonic() < self._resume_time:
                 return False
             (holdout, model), self._unfinished = self._unfinished, None
-        elif self._due_models and self.holdout is not None:
-            holdout, model, self._scoring_seconds = self.holdout, self._due_models.pop(), 0.0
+        elif self.holdout is not None:
+            try:
+                holdout, model, self._scoring_seconds = self.holdout, self._due_models.pop(), 0.0
+            except IndexError:
+                return False
         else:
             return False
         start_time = time.monotonic()
@@ -171,6 +201,11 @@ class HoldoutReporter:
             evaluator.restored_model = self._restored_models.pop()
         if self._downloaded_models:
             evaluator.compared.add_model(self._downloaded_models.pop())
+        self._add_missing_best_version(evaluator, layout)
+        if not self._scoring_seconds:
+            private_hash = self._parameters.hash_private_tensors()
+            self._has_private_changes, evaluator.private_hash = private_hash != evaluator.private_hash, private_hash
+        best_version = self._receipt.best_version if self._receipt else None
         saved_versions = {reference.version for reference in evaluator.references}
         try:
             with self._parameters.preserve_values():
@@ -187,6 +222,7 @@ class HoldoutReporter:
         except IntegrityError as error:
             logger.warning("cannot read version %d or its reference, so both are dropped: %s", model.version, error)
             evaluator.drop_unreadable_versions()
+            self._unreadable_version = best_version
             self._finish_time = time.monotonic()
             return False
         except DeferralTimeoutError:
@@ -197,6 +233,9 @@ class HoldoutReporter:
             self._unfinished, self._resume_time = (holdout, model), time.monotonic() + MAX_SCORING_SECONDS
             self._scoring_seconds += time.monotonic() - start_time
             return False
+        self._previous_best_version = best_version
+        if isinstance(model.values, np.ndarray):
+            self._add_from_history(evaluator, layout, model.version)
         self._reports.append(report)
         if any(reference.version not in saved_versions for reference in evaluator.references):
             try:
@@ -236,7 +275,8 @@ class HoldoutReporter:
         while True:
             await shared.wait_until(lambda: self._receipt is not receipt)  # noqa: B023
             receipt = self._receipt
-            if (version := self.find_missing_version()) is not None:
+            # After a pause of this process, the receipt can be ahead of the head, to which the download is tied.
+            if (version := self.find_missing_version()) is not None and version <= shared.head.head.version:
                 logger.info("downloading the best version, to compare later ones with it", extra={"version": version})
                 try:
                     await self._download_version(shared, relay, version)
@@ -263,7 +303,8 @@ class HoldoutReporter:
         if receipt is None or receipt.best_version is None or not receipt.needs_pairs or evaluator is None:
             return None
         is_downloaded = any(model.version == receipt.best_version for model in self._downloaded_models.copy())
-        return None if is_downloaded or evaluator.compared.can_report(receipt.best_version) else receipt.best_version
+        is_held = is_downloaded or evaluator.compared.can_report(receipt.best_version)
+        return None if is_held or self._is_in_history(receipt.best_version) else receipt.best_version
 
     def add_best_version(self, version: int, values: FloatArray) -> None:
         file = ModelFile.create_temporary(self._config.state_directory, values)
@@ -274,7 +315,7 @@ class HoldoutReporter:
         version = self._receipt.best_version if self._receipt else None
         if version in (None, self._saved_best_version) or self._evaluator is None or self._best_files is None:
             return
-        if (model := self._evaluator.compared.models.get(version or 0)) is not None:
+        if (model := self._evaluator.compared.models.get(version or 0)) and isinstance(model.values, ModelFile):
             try:
                 self._best_files.save_references([model])
                 self._saved_best_version = version

@@ -1,20 +1,26 @@
-"""Earlier versions on the trainer's disk, so that a rollback needs no download.
+"""Earlier versions on the trainer's disk, so that a rollback needs no download and an evaluation no copy.
 
 A segment is a copy of the model, `<version>.model`, and the deltas that follow it, `<version>.delta`. Files are not
-fsynced, since a restored model is compared with the hash in the rollback's manifest.
+fsynced, since a restored model is compared with the hash in the rollback's manifest. An evaluation detects missing and
+truncated files.
 """
 
 import contextlib
+import functools
 import itertools
 import logging
 import shutil
 from collections.abc import Collection
 from pathlib import Path
 
+import numpy as np
+
 from volary.client.download import LocalModel, Position
+from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta
 from volary.protocol.chain import Rollback
 from volary.protocol.errors import IntegrityError
+from volary.trainer.model_files import ModelFile
 
 DIRECTORY_NAME = "history-1"
 """The number is the format version."""
@@ -25,15 +31,11 @@ _RESERVED_MODEL_COUNT = 4
 logger = logging.getLogger(__name__)
 
 
-class ModelHistory:
-    """Every call blocks, and comes from the task that changes `model`. None fails: the history only saves downloads."""
+class HistoryReader:
+    """Any thread may read the history while it is written. Without `directory` it holds no version."""
 
-    def __init__(self, directory: Path, model: LocalModel, version_count: int) -> None:
+    def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._model = model
-        self._version_count = version_count
-        self._segment_starts = set(self._list_versions("model"))
-        self.needs_deletion = False
 
     def _get_path(self, version: int, kind: str) -> Path:
         return self._directory / f"{version}.{kind}"
@@ -41,10 +43,48 @@ class ModelHistory:
     def _list_versions(self, kind: str) -> list[int]:
         return [int(path.stem) for path in self._directory.glob(f"*.{kind}") if path.stem.isdecimal()]
 
+    def _list_segment_starts(self) -> Collection[int]:
+        return self._list_versions("model")
+
     def _find_segment(self, version: int) -> int | None:
         """Return the start of the segment that holds `version`."""
-        start = max((start for start in self._segment_starts if start <= version), default=None)
+        start = max((start for start in self._list_segment_starts() if start <= version), default=None)
         return start if start == version or self._get_path(version, "delta").exists() else None
+
+    def has_version(self, version: int) -> bool:
+        return self._find_segment(version) is not None
+
+    def _read_version(self, layout: Layout, version: int, values: FloatArray) -> None:
+        """Raise OSError or IntegrityError if a file is missing or truncated."""
+        if (start := self._find_segment(version)) is None:
+            raise IntegrityError(f"the model history has no version {version}")
+        with self._get_path(start, "model").open("rb") as file:
+            if (byte_count := file.readinto(values.data)) != values.nbytes:
+                raise IntegrityError(f"read {byte_count} bytes of {file.name}, expected {values.nbytes}")
+        for delta_version in range(start + 1, version + 1):
+            apply_delta(layout, values, self._get_path(delta_version, "delta").read_bytes())
+
+    def rebuild_version(self, layout: Layout, version: int) -> ModelFile:
+        """Return a temporary file, or raise IntegrityError."""
+        try:
+            self._read_version(layout, version, values := np.empty(layout.size, np.float32))
+            return ModelFile.create_temporary(self._directory, values)
+        except OSError as error:
+            raise IntegrityError(f"cannot rebuild version {version} from the model history: {error}") from error
+
+
+class ModelHistory(HistoryReader):
+    """Every call blocks, and comes from the task that changes `model`. None fails: the history only saves downloads."""
+
+    def __init__(self, directory: Path, model: LocalModel, version_count: int) -> None:
+        super().__init__(directory)
+        self._model = model
+        self._version_count = version_count
+        self._segment_starts = set(self._list_versions("model"))
+        self.needs_deletion = False
+
+    def _list_segment_starts(self) -> Collection[int]:
+        return self._segment_starts
 
     def record_version(self, version: int, delta: bytes | None) -> None:
         """The model has reached `version`, through `delta` or, with None, by other means."""
@@ -64,15 +104,13 @@ class ModelHistory:
 
     def restore_version(self, position: Position, rollback: Rollback) -> None:
         """Move the model to `position`, the version that `rollback` created, if the history holds its parameters."""
-        if (start := self._find_segment(rollback.version)) is None:
+        if not self.has_version(rollback.version):
             return
         model = self._model
         try:
-            with model.lock, self._get_path(start, "model").open("rb") as file:
+            with model.lock:
                 model.position = model.recent_deltas = None
-                file.readinto(model.values.data)
-                for version in range(start + 1, rollback.version + 1):
-                    apply_delta(model.layout, model.values, self._get_path(version, "delta").read_bytes())
+                self._read_version(model.layout, rollback.version, model.values)
             model.apply_rollback(position, rollback)
         except (OSError, IntegrityError) as error:
             logger.warning("the history of version %d is damaged, so it is downloaded: %s", rollback.version, error)
@@ -92,3 +130,19 @@ class ModelHistory:
                 if last_pin < 0:
                     self._segment_starts.remove(start)
                     self._get_path(start, "model").unlink()
+
+
+class HistoryValues:
+    """The parameters of a version in `history`. They are rebuilt at the first read, which most versions never get."""
+
+    def __init__(self, history: HistoryReader, layout: Layout, version: int) -> None:
+        self._layout = layout
+        self._history = history
+        self._version = version
+
+    @functools.cached_property
+    def _file(self) -> ModelFile:
+        return self._history.rebuild_version(self._layout, self._version)
+
+    def read_into(self, target: FloatArray, offset: int) -> None:
+        self._file.read_into(target, offset)

@@ -70,6 +70,10 @@ class ParameterAdapter(ABC):
         """Return the tensors of which `filter_update` may zero entries."""
         return ()
 
+    def hash_private_tensors(self) -> int:
+        """Return 48 bits that change with the tensors that are not shared, or 0 if there are none."""
+        return 0
+
     def filter_update(self, layout: Layout, values: FloatArray) -> None:  # noqa: B027
         """Zero the entries of the flat `values` that must not leave the trainer. The parameters still hold the work."""
 

@@ -165,6 +165,10 @@ class ModuleParameters(ParameterAdapter):
             setattr(separated, _SEPARATED_ATTRIBUTE, True)
         return True
 
+    def hash_private_tensors(self) -> int:
+        hashes = [compute_hash(read_bytes(tensor)) for tensor in find_tensors(self._module).private.values()]
+        return int(compute_hash("".join(hashes).encode())[:12], 16) if hashes else 0
+
     def _hash_separated_tensor(self, name: str) -> str | None:
         """Return None if the tensor shared no memory, as after an assignment has replaced one that did."""
         tensor = self._tensors[name]

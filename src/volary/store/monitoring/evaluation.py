@@ -12,7 +12,7 @@ import functools
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Annotated, NamedTuple, TypeAlias
 
 import msgspec
@@ -29,6 +29,7 @@ from volary.protocol.encoding import Count, compute_hash, decode_object, encode_
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReset
 from volary.protocol.messages import ReplicaHealth
+from volary.protocol.participation import is_trainer_waiting, select_participation
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Role, Signed
 from volary.protocol.statements import EvaluationStatement
@@ -182,11 +183,21 @@ class Evaluations:
         return candidates[-1].version if candidates else None
 
     def _select_downloads(self) -> None:
-        view, self._missing_version = self._ledger.view, self._get_best_version()
-        reports = self.pool.select_newest_reports(), self.pool.select_reports(self._missing_version)
-        self._downloading_trainers = select_downloading_trainers(
-            view.evaluation, *reports, view.parameters.max_byzantine_count
-        )
+        state, self._missing_version = self._ledger.view.evaluation, self._get_best_version()
+        trainers, byzantine_count = self._select_reporters(reports := self.pool.select_newest_reports())
+        reports, best_reports = {key: reports[key] for key in trainers}, self.pool.select_reports(self._missing_version)
+        self._downloading_trainers = select_downloading_trainers(state, reports, best_reports, byzantine_count)
+
+    def _select_reporters(self, trainers: Collection[str]) -> tuple[list[str], int]:
+        """Return those of `trainers` whose reports count, and an f that covers them.
+
+        A report starts a trainer as an update does: its enrolment then raises f, or else waits.
+        """
+        view = self._ledger.view
+        participation = select_participation(view.roster, {*view.inbox, *trainers}, view.parameters.max_byzantine_count)
+        waiting_indices = participation.waiting_indices
+        counted = [trainer for trainer in trainers if not is_trainer_waiting(trainer, view.roster, waiting_indices)]
+        return counted, participation.parameters.max_byzantine_count
 
     async def _update_pool(self) -> None:
         await asyncio.gather(*map(self._copy_reports, self._peers.list_reachable_peers()))
@@ -201,7 +212,7 @@ class Evaluations:
             for version in sorted(trainers)
             if view.evaluation.version < version <= view.head.version
             and not view.is_version_lost(version)
-            and has_quorum(trainers[version], view.parameters.max_byzantine_count)
+            and has_quorum(*self._select_reporters(trainers[version]))
         }
         previous, self._due_versions = self._due_versions, {}
         for version, quorum_time in self._quorum_times.items():
@@ -288,11 +299,13 @@ class Evaluations:
     def _compute_state(self, proposal: Proposal, reports: Sequence[VerifiedReport]) -> EvaluationState:
         """`reports` are those of a `Combination`. A proposal that the state already includes changes nothing."""
         view, plan = self._ledger.view, self._archive.get_plan()
-        state, byzantine_count = view.evaluation, view.parameters.max_byzantine_count
+        state = view.evaluation
         match proposal:
             case Combination(version=version) if version > state.version:
                 best_reports = index_reports(reports, self._get_best_version(), view.roster)
                 paired = pair_reports(index_reports(reports, version, view.roster), best_reports)
+                trainers, byzantine_count = self._select_reporters(paired)
+                paired = {trainer: paired[trainer] for trainer in trainers}
                 if not has_quorum(paired, byzantine_count):
                     raise IntegrityError(f"{len(paired)} reports on version {version} are no quorum")
                 return apply_reports(state, paired, byzantine_count, proposal.time, version >= plan.oldest_version)

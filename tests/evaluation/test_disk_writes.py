@@ -1,0 +1,83 @@
+"""With a model history, an evaluation writes no copy of the model, and still has its pair."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from tests.evaluation.test_continuity import GOOD, LAYOUT, RUINED, Bank
+from volary.protocol.evaluation import EvaluationReceipt
+from volary.trainer import evaluation, model_history
+from volary.trainer.model_files import ModelFile
+from volary.trainer.model_history import ModelHistory
+
+
+class BankWithHistory(Bank):
+    """A delta is the raw parameters of its version."""
+
+    def restart(self):
+        super().restart()
+        self.model = SimpleNamespace(layout=LAYOUT, values=np.zeros(LAYOUT.size, np.float32))
+        self.history = ModelHistory(self.directory / model_history.DIRECTORY_NAME, self.model, 512)
+
+    def apply_version(self, version, values):
+        self.model.values[:] = values
+        self.history.record_version(version, self.model.values.tobytes())
+
+    def evaluate_version(self, version, values, best_version, needs_pairs=False):
+        self.apply_version(version, values)
+        report = self.score_version(version, values)
+        self.reporter._receipt = EvaluationReceipt(best_version, (), 0, None, version, needs_pairs)
+        self.reporter.save_best_version()
+        return report
+
+
+@pytest.fixture
+def bank(tmp_path, monkeypatch):
+    bank, create_temporary = BankWithHistory(tmp_path / "bank", 0), ModelFile.create_temporary
+    bank.copies = []
+    monkeypatch.setattr(ModelFile, "create_temporary", lambda *args: bank.copies.append(1) or create_temporary(*args))
+    monkeypatch.setattr(
+        model_history, "apply_delta", lambda _, values, delta: np.copyto(values, np.frombuffer(delta, "f4"))
+    )
+    return bank
+
+
+def test_new_best_versions_are_neither_written_nor_kept_in_memory(bank):
+    for version in range(400, 420):
+        report = bank.evaluate_version(version, GOOD, version)
+    assert report.earlier_auprcs == ((418, report.auprc),)
+    assert not bank.copies and not (bank.directory / evaluation.BEST_DIRECTORY_NAME).exists()
+    evaluator = bank.reporter._evaluator
+    assert not any(
+        isinstance(item.values, np.ndarray) for item in [*evaluator.compared.models.values(), *evaluator.references]
+    )
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_best_version_is_rebuilt_once_for_new_holdouts(bank, is_restarted):
+    for version, values in enumerate([RUINED, GOOD, RUINED], 400):
+        bank.evaluate_version(version, values, min(version, 401))
+    if is_restarted:
+        bank.restart()
+    for version in range(403, 407):
+        bank.refresh_holdout()
+        report = bank.evaluate_version(version, GOOD, 401)
+    assert (report.earlier_auprcs, len(bank.copies)) == (((401, report.auprc),), 1)
+
+
+def test_unscored_best_version_comes_from_the_history_before_any_download(bank):
+    bank.apply_version(400, GOOD)
+    bank.evaluate_version(401, RUINED, 400, needs_pairs=True)
+    assert bank.reporter.find_missing_version() is None
+    report = bank.evaluate_version(402, GOOD, 400)
+    assert report.earlier_auprcs == ((400, report.auprc),)
+
+
+def test_truncated_history_leads_to_a_download(bank):
+    bank.apply_version(400, GOOD)
+    bank.evaluate_version(401, RUINED, 400, needs_pairs=True)
+    (bank.directory / model_history.DIRECTORY_NAME / "400.model").write_bytes(b"")
+    bank.reporter.copy_version(402, np.array(GOOD, np.float32))
+    assert not bank.reporter.score_due_version(LAYOUT)
+    assert bank.reporter.find_missing_version() == 400 and bank.score_version(403, GOOD)
