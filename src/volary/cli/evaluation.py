@@ -8,7 +8,10 @@ from volary.protocol.errors import VolaryError
 from volary.protocol.messages import Status
 
 _SHOWN_VERSION_COUNT = 6
-_BEST_VERSION_RULE = "a gain must be measured on the same holdouts, and hold without its f most favourable reports"
+_BEST_VERSION_RULE = (
+    "a gain must be measured on the same holdouts by nearly all trainers, hold without its f most favourable reports,"
+    " and harm at most f trainers"
+)
 _FEW_FRAUDS_EXPLANATION = (
     f"not shown, since it is based on fewer than {MIN_FRAUD_COUNT} held-out frauds, so an alarm needs a large fall"
     " (enlarge the holdouts)"
@@ -57,4 +60,5 @@ def _explain_absence(status: Status) -> str:
     if status.evaluation.versions:
         return "no evaluated version is both retained and free of suspicion; the next such version becomes the best"
     count = max(MIN_BANK_COUNT, 2 * status.parameters.max_byzantine_count + 1) if status.parameters else "2f + 1"
-    return f"not evaluated yet; that needs reports from {count} trainers of at least {MIN_BANK_COUNT} banks"
+    period = "since the last reset or rollback" if status.evaluation.recent_times else "yet"
+    return f"not evaluated {period}; that needs reports from {count} trainers of at least {MIN_BANK_COUNT} banks"

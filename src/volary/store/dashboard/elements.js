@@ -1,7 +1,10 @@
 // Formatting, tables and charts. Every value from the store enters the page as a text node.
 
 const BEST_VERSION_RULE =
-  "A version becomes the best if it gains on the same holdouts, also without its f most favourable reports.";
+  "A version becomes the best if it gains on the same holdouts, also without its f most favourable reports." +
+  " Nearly all trainers must have scored it, and at most f may be far below their peaks.";
+const WEIGHTING_EXPLANATION =
+  "The figures weight trainers equally, and other trainers or holdouts may stand behind each. Compare versions by the change.";
 const FEW_FRAUDS_EXPLANATION =
   "AUPRC is not shown, since it is based on too few held-out frauds. An alarm needs a large fall.";
 
@@ -79,11 +82,19 @@ function describeSplit({ split, time_split_count: timeCount, reporter_count: cou
 
 function describeChange({ change, baseline_version: baseline }) {
   if (!Number.isFinite(change)) return "";
-  return `Newest: ${change < 0 ? "" : "+"}${formatNumber(change, 3)} from version ${baseline}, on the same holdouts.`;
+  return `Newest: ${change < 0 ? "" : "+"}${formatNumber(change, 3)} from version ${baseline}, on the same holdouts and weighted by their frauds.`;
 }
 
-export function renderQuality(id, { versions: figures, best, alarms, has_few_frauds: hasFewFrauds }, now) {
-  if (!figures.length) return setContent(id, "No version has been evaluated yet");
+function describeBest(best, last) {
+  if (best.version === last.version) return `Best: version ${best.version}, the newest`;
+  return `Best ${formatNumber(best.auprc, 3)}, version ${best.version}, last scored by ${best.reporter_count} trainers`;
+}
+
+export function renderQuality(id, evaluation, now) {
+  const { versions: figures, best, alarms, has_few_frauds: hasFewFrauds, recent_times: recentTimes } = evaluation;
+  if (!figures.length) {
+    return setContent(id, `No version has been evaluated ${recentTimes.length ? "since the last reset or rollback" : "yet"}`);
+  }
   const versions = hasFewFrauds ? figures : figures.filter((figure) => !figure.has_few_frauds);
   const [first, last] = [versions[0], versions.at(-1)];
   const source = `from ${last.reporter_count} trainers, ${formatDuration(now - last.time)} ago`;
@@ -104,17 +115,19 @@ export function renderQuality(id, { versions: figures, best, alarms, has_few_fra
       bottom: `${(100 * (auprc - minimum)) / (maximum - minimum)}%`,
     });
   });
+  const [margin, isEarlierBest] = [formatNumber(last.auprc_margin, 2), best && best.version !== last.version];
   const createTick = (value, bottom) => applyStyle(createText("caption", formatNumber(value, 1)), { bottom });
   setContent(
     id,
     createCaption(
       `Newest ${formatNumber(last.auprc, 3)}, ${source}`,
-      best ? createText("healthy", `Best ${formatNumber(best.auprc, 3)}, version ${best.version}`) : "",
+      best ? createText("healthy", describeBest(best, last)) : "",
     ),
     createElement("div", { className: "points" }, createTick(minimum, "0"), createTick(maximum, "100%"), ...points),
     createCaption(`version ${first.version}`, `version ${last.version}`),
     createCaption(describeSplit(last), describeChange(last)),
-    last.auprc_margin ? createCaption(`Sampling noise and false reports can move the newest figure by ${formatNumber(last.auprc_margin, 2)}`) : "",
-    best && best.auprc < last.auprc ? createCaption(BEST_VERSION_RULE) : "",
+    last.auprc_margin ? createCaption(`Sampling noise and false reports can move the newest figure by ${margin}`) : "",
+    isEarlierBest && (last.auprc - best.auprc) * last.change < 0 ? createCaption(WEIGHTING_EXPLANATION) : "",
+    isEarlierBest && (best.auprc < last.auprc || last.change > 0) ? createCaption(BEST_VERSION_RULE) : "",
   );
 }

@@ -7,6 +7,7 @@ import { renderTrainers } from "./trainers.js";
 const POLL_INTERVAL_MS = 2000;
 const REDRAW_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 15000;
+const PROBE_TIMEOUT_MS = 3000;
 const MAX_RESPONSE_AGE_SECONDS = 8;
 const SEVERITY_LABELS = { healthy: "Healthy", warning: "Warning", critical: "Critical" };
 
@@ -14,6 +15,8 @@ let dashboard = null;
 let requestError = null;
 // Why the last request failed, if the replicas are not the cause.
 let localCause = null;
+// Why the server of this page does not serve it. A request for the data cannot tell, since it waits for the replicas.
+let serverCause = null;
 // Date.now() keeps running while the computer is suspended, unlike performance.now().
 let responseTime = Date.now();
 
@@ -31,12 +34,13 @@ function renderHealth(label, { severity, summary, problems }) {
 function renderDisconnection(responseAge) {
   const problems = [{ severity: "critical", title: "Last request", detail: requestError ?? "no response yet" }];
   if (dashboard) problems.push({ severity: "muted", title: "Last known health", detail: dashboard.status.health.summary });
-  const cause = localCause ?? `no replica has answered for ${formatDuration(responseAge)}`;
+  const cause = serverCause ?? localCause ?? `no replica has answered for ${formatDuration(responseAge)}`;
   const summary = `${cause}, so the store's health is unknown`;
   renderHealth("No answer", { severity: "critical", summary, problems });
 }
 
-function renderReplicas(replicas, isDisconnected) {
+function renderNodes({ replicas, storage }, isDisconnected) {
+  const formatDisk = (node) => formatNumber((node.free_disk_bytes ?? NaN) / 1e9, 1, " GB");
   const createState = (state) =>
     isDisconnected
       ? `unknown (was ${state})`
@@ -47,9 +51,12 @@ function renderReplicas(replicas, isDisconnected) {
       replica.member_id + (replica.is_metadata_leader ? " (leader)" : ""),
       createState(replica.state),
       replica.head_version ?? "-",
-      formatNumber((replica.free_disk_bytes ?? NaN) / 1e9, 1, " GB"),
+      formatDisk(replica),
     ]),
   );
+  document.getElementById("storage-table").hidden = !storage;
+  const createCells = (node) => [node.member_id, createState(node.state), formatNumber(node.update_count), formatDisk(node)];
+  renderTable("storage-nodes", (storage?.nodes ?? []).map(createCells));
 }
 
 function getProblemSeverity(code) {
@@ -77,8 +84,12 @@ function renderTimedSections(staleSeconds) {
   renderTrainers(dashboard, staleSeconds);
 }
 
+function getResponseAge() {
+  return Math.abs(Date.now() - responseTime) / 1000;
+}
+
 function renderStatus() {
-  const responseAge = Math.abs(Date.now() - responseTime) / 1000;
+  const responseAge = getResponseAge();
   const isDisconnected = requestError !== null || responseAge > MAX_RESPONSE_AGE_SECONDS;
   if (isDisconnected) renderDisconnection(responseAge);
   if (!dashboard) return;
@@ -92,7 +103,7 @@ function renderStatus() {
   const age = status.age_seconds === null ? "of unknown age" : `${formatDuration(status.age_seconds + responseAge)} old`;
   setContent("age", isStale ? createElement("strong", {}, `Stale figures, ${age}`) : `From ${status.replica}, ${age}`);
   renderFigures(status, responseAge, isStale);
-  renderReplicas(status.replicas, isDisconnected);
+  renderNodes(status, isDisconnected);
 }
 
 function renderChain({ status, chain, reasons, is_current: isCurrent }) {
@@ -103,7 +114,7 @@ function renderChain({ status, chain, reasons, is_current: isCurrent }) {
   }));
   if (intervals.length && isCurrent) {
     const className = getProblemSeverity("stalled");
-    intervals.push({ label: "since the last commit", value: status.seconds_since_commit, className });
+    intervals.push({ label: "since the last merge", value: status.seconds_since_commit, className });
   }
   renderColumns("intervals", intervals, 1);
   const counts = new Map(chain.staleness_counts);
@@ -112,7 +123,11 @@ function renderChain({ status, chain, reasons, is_current: isCurrent }) {
     value: counts.get(staleness) ?? 0,
   }));
   renderColumns("staleness", histogram, 0);
-  renderTable("rejections", chain.rejection_counts.map(([reason, count]) => [reason, formatNumber(count), reasons[reason]]));
+  const rows = chain.rejection_counts.map(([reason, count]) => [reason, formatNumber(count), reasons[reason]]);
+  const totalCount = chain.versions.reduce((total, version) => total + version.rejected_count, 0);
+  const hiddenCount = chain.rejection_counts.reduce((total, [, count]) => total - count, totalCount);
+  if (hiddenCount > 0) rows.push(["Other banks", formatNumber(hiddenCount), "only an admin can see why"]);
+  renderTable("rejections", rows);
 }
 
 function findLocalCause(error, response) {
@@ -136,5 +151,19 @@ async function pollStore() {
   renderStatus();
 }
 
+async function probeServer() {
+  if (requestError === null && getResponseAge() < MAX_RESPONSE_AGE_SECONDS / 2) serverCause = null;
+  else {
+    try {
+      const { status } = await fetch("dashboard/page.css", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+      serverCause = status === 404 ? "the server of this page has restarted with a new URL" : null;
+    } catch {
+      serverCause = "the server of this page is unreachable";
+    }
+  }
+  setTimeout(probeServer, REDRAW_INTERVAL_MS);
+}
+
+probeServer();
 setInterval(renderStatus, REDRAW_INTERVAL_MS);
 pollStore();

@@ -59,7 +59,7 @@ function decodeTrainer(fields, dashboard, staleSeconds) {
   const hasProblem = state === "failing" || Boolean(dataProblem);
   const severity = state === "active" && dataProblem ? "warning" : STATE_SEVERITIES[state];
   const contactText = contactAge === null ? "none since the replicas started" : `${formatDuration(contactAge + staleSeconds)} ago`;
-  const texts = { stateText, contactText, lossText, outcomeText, searchText, severity, hasProblem };
+  const texts = { isStale: staleSeconds > 0, stateText, contactText, lossText, outcomeText, searchText, severity, hasProblem };
   return { name, bank: name.split("/")[0], state, isInactive, reason, mergedCount, rejectedCount, weightSum, ...texts };
 }
 
@@ -68,7 +68,7 @@ function summarizeBank([name, members]) {
     name,
     trainerCount: members.length,
     activeCount: members.filter((trainer) => ["active", "failing"].includes(trainer.state)).length,
-    isUnknown: members.some((trainer) => trainer.state === "unknown"),
+    isUnknown: members.some((trainer) => trainer.state === "unknown" || trainer.isStale),
     isInactive: members.every((trainer) => trainer.isInactive),
     hasProblem: members.every((trainer) => trainer.hasProblem),
     mergedCount: sumField(members, "mergedCount"),

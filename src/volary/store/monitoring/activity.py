@@ -9,7 +9,15 @@ from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
 from volary.protocol.messages import Status
-from volary.protocol.monitoring import LastOutcome, Rates, TrainerActivity, TrainerList, TrainerState, TrainerSummary
+from volary.protocol.monitoring import (
+    DiscardReason,
+    LastOutcome,
+    Rates,
+    TrainerActivity,
+    TrainerList,
+    TrainerState,
+    TrainerSummary,
+)
 from volary.protocol.roster import Role, get_bank
 from volary.store.chain.index import RECENT_VERSION_COUNT
 from volary.store.commit.commit_times import CommitTimes
@@ -26,6 +34,8 @@ MAX_WORK_SECONDS = 1800.0
 """Twice the longest work period. A trainer that has sent nothing for this long, and for S versions, is idle."""
 FAILING_WORK_COUNT = 3
 """Discards and rejections since a trainer's last merged update. Without a known merged update, one suffices."""
+_ROLLBACK_REASONS = (DiscardReason.ROLLBACK, "rolled_back")
+"""They do not make a trainer fail, so they are no cause of that."""
 
 
 @dataclass
@@ -119,7 +129,8 @@ class ActivityTracker:
         for trainer in self.list_trainers(AttributionScope(), status).trainers:
             by_state[trainer.state].append(trainer.member_id)
             if trainer.state is TrainerState.FAILING:
-                failures[trainer.member_id] = tuple(trainer.discard_counts | trainer.rejection_counts)
+                reasons = trainer.discard_counts | trainer.rejection_counts
+                failures[trainer.member_id] = tuple(reason for reason in reasons if reason not in _ROLLBACK_REASONS)
             if trainer.data_problem is not None and trainer.state is not TrainerState.SILENT:
                 data_problems[trainer.member_id] = trainer.data_problem
         if by_state[TrainerState.UNKNOWN]:
