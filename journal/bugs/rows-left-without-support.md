@@ -10,6 +10,7 @@ and after a refused `claim_budget`. With 25 copies of each fraud, `volary train`
 **Fix.** A table that has changed needs labels and reads, or `submit()` raises.
 
 - Labels are announced, or the gradients are verified to be those of cross-entropy with hard labels, up to a weight for each class. Class 1 must be the rare one.
+  Announced labels are matched to the observed records by hash, since a loop may shuffle a batch or announce the next one early.
 - If a probe reaches nearly all rows, or more than its records can look up, the records are bisected. One record that reads over four rows for each of its categories is an error.
 - A parameter outside PyTorch's own layers is classified by the gradient of 16 records' scores, which a penalty in the loss does not affect. One that changes with neither a gradient nor an observed batch is an error.
 - Work is filtered before it is saved, and the file says so. The exemption of tied output layers is deleted, and the guard closes only once a policy applies.
@@ -24,6 +25,7 @@ and after a refused `claim_budget`. With 25 copies of each fraud, `volary train`
 
 **Open.** Such numpy loops, one-hot `Linear` layers, frauds with added noise, and repeated frauds in a schema without numbers.
 
-**Cost.** Focal, hinge and other losses now need `augment_batch`, and language models `mark_public`. A module with its own parameters has the global forward hook until its first submit. The end of a block runs one more probe.
+**Cost.** On a loaded core, a step of 256 records takes 0.3 to 0.5 ms more (1.2 to 1.5 ms with 2,000 rows, 2.5 to 2.8 with 200,000), and a submit up to 6 ms more. That is the second of two runs; in the first, the new code took up to 4.7 times as long, on a machine with a load average near 90.
+Focal, hinge and other losses now need `augment_batch`, and language models `mark_public`. A module with its own parameters has the global forward hook until its first submit. The end of a block runs one more probe.
 
 **Tests.** `tests/privacy/test_table_updates.py` reads the head's rows for nine losses, four kinds of read, copies, restarts, Flower and numpy. `tests/privacy/test_support.py` has the repeated frauds.

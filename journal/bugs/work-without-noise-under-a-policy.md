@@ -19,6 +19,6 @@ by copies and by outliers, and compares one record's values at every trained lay
 
 **Open.** Code outside the module is not verified, so a mean loss passes. With `claim_budget` and another library, the SDK cannot tell whether the one step has noise.
 
-**Cost.** Under a policy, each step has four more forward passes without gradients, and each claim, step, submit and new version reads all tensors once or twice.
+**Cost.** Under a policy, each step has four more forward passes without gradients, and each claim, step, submit and new version reads all tensors once or twice. One such pass took 17 and 48 ms of CPU time at 50M parameters, in two runs.
 
 **Tests.** `tests/privacy/test_private_work.py` reads the head for 13 kinds of layer and four histories of claims.

@@ -200,7 +200,20 @@ def test_minority_of_fast_clocks_does_not_move_the_time_of_the_store(tmp_path, m
             assert trainer._session.fetch_majority_time() - time.time() == pytest.approx(expected_offset, abs=600)
 
 
-def test_trainer_with_another_state_directory_keeps_the_policy_and_the_dates_of_its_key(cluster, clock, tmp_path):
+@pytest.mark.parametrize(
+    "is_key_directory_writable",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a warning"))],
+)
+def test_trainer_with_another_state_directory_keeps_the_policy_and_the_dates_of_its_key(
+    cluster, clock, tmp_path, monkeypatch, is_key_directory_writable
+):
+    def write_state_file(path, data):
+        if path.name != LEDGER_FILE_NAME:
+            raise OSError("read-only file system")
+        path.write_bytes(data)
+
+    if not is_key_directory_writable:
+        monkeypatch.setattr(privacy_module, "write_file_atomically", write_state_file)
     with RecordedTrainer(cluster, privacy=(policy := create_policy(clock.now - 1))) as trainer:
         trainer.pin_time_settings({"column": ""})
         submit_step(trainer, clock)

@@ -116,6 +116,25 @@ def test_labels_are_verified_or_announced(tmp_path, name, is_announced):
     )
 
 
+@pytest.mark.parametrize("is_prefetched", [False, True])
+def test_announced_labels_follow_their_records(tmp_path, is_prefetched):
+    """The loop shuffles each batch after the announcement, or announces the next before its forward pass."""
+
+    def run_loop(trainer):
+        optimizer, orders = torch.optim.Adam(module.parameters(), 0.01), [torch.randperm(len(LABELS))]
+        for _ in range(60):
+            orders.append(torch.randperm(len(LABELS)))
+            announced_rows, rows = orders[-1], orders[-2]
+            if is_prefetched and len(orders) == 2:
+                trainer.augment_batch((AMOUNTS[rows], MERCHANTS[rows]), LABELS[rows])
+            trainer.augment_batch((AMOUNTS[announced_rows], MERCHANTS[announced_rows]), LABELS[announced_rows])
+            optimizer.zero_grad()
+            BCE(module(AMOUNTS[rows], MERCHANTS[rows]), LABELS[rows]).backward()
+            optimizer.step()
+
+    check_loop(tmp_path, module := Network(), run_loop)
+
+
 def test_announced_labels_with_fraud_as_zero_are_refused(tmp_path):
     def run_loop(trainer):
         BCE(module(*trainer.augment_batch((AMOUNTS, MERCHANTS), 1 - LABELS)), 1 - LABELS).backward()

@@ -108,6 +108,22 @@ def test_optimizer_keeps_the_work_of_another_bank(tmp_path, name, is_resumed, tr
         assert (expected > 1.05).all() and read_head_weight(cluster)[0, :8] == pytest.approx(expected, abs=1e-4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer sees only `optimizer.state`")
+def test_momentum_outside_the_state_does_not_undo_a_rollback(tmp_path, monkeypatch):
+    class HiddenMomentum(torch.optim.Optimizer):
+        def __init__(self, parameters, lr):
+            super().__init__(parameters, {"lr": lr})
+            self._velocity = 0
+
+        def step(self):
+            [parameter] = self.param_groups[0]["params"]
+            self._velocity = 0.9 * self._velocity + parameter.grad
+            parameter.detach().sub_(self.defaults["lr"] * self._velocity)
+
+    monkeypatch.setitem(OPTIMIZERS, "hidden", HiddenMomentum)
+    test_optimizer_does_not_undo_a_rollback(tmp_path, "hidden", False, TorchTrainer)
+
+
 def test_moments_survive_new_versions_and_another_model_keeps_its_own(tmp_path):
     module, other = create_module(), nn.Linear(3, 3)
     optimizer, other_optimizer = torch.optim.Adam(module.parameters()), torch.optim.Adam(other.parameters())

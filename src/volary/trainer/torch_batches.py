@@ -12,7 +12,7 @@ from collections import UserDict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, is_dataclass, replace
 from types import MethodType, SimpleNamespace
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import torch
 from torch.nn.modules.module import register_module_forward_hook
@@ -23,6 +23,7 @@ from volary.trainer.torch_modules import remove_wrappers
 
 _COMPILER_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
 _NESTED_CALL_COUNT = 8
+_PREFETCHED_BATCH_COUNT = 8
 _KEYWORD_HOOKS = getattr(torch.nn.modules.module, "_global_forward_hooks_with_kwargs", None)
 """Before PyTorch 2.6, a global hook receives no keywords. A handle leaves its entry here, which counts as a hook."""
 
@@ -47,6 +48,12 @@ class ObservedBatch:
     """The labels are known, so they do not depend on which output is the fraud score."""
     is_superseded: bool = False
     """A module around `function` has returned scores too."""
+
+
+class _Announcement(NamedTuple):
+    input_hashes: torch.Tensor
+    record_hashes: torch.Tensor
+    signs: torch.Tensor
 
 
 @dataclass
@@ -80,9 +87,10 @@ class BatchObserver:
         self._add_batch = add_batch
         self._recent_batches: deque[ObservedBatch] = deque(maxlen=_NESTED_CALL_COUNT)
         self._announced_batch: ObservedBatch | None = None
+        self._announcements: deque[_Announcement] = deque(maxlen=_PREFETCHED_BATCH_COUNT)
         self._last_function: Callable[..., Any] | None = None
         self._wrappers = contextlib.ExitStack()
-        self.is_paused = self._has_wrappers = self._has_announcements = False
+        self.is_paused = self._has_wrappers = False
 
     def watch_tensors(self, tensors: Iterable[torch.Tensor]) -> None:
         _observers.update(dict.fromkeys(map(id, tensors), self))
@@ -115,9 +123,10 @@ class BatchObserver:
         self.flush_announcement()
         if _needs_other_ranks(function):
             return
-        self._has_announcements = True
-        self._announced_batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
-        self._announced_batch.signs, self._announced_batch.is_announced = _convert_to_signs(labels), True
+        self._announced_batch = batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
+        batch.signs, batch.is_announced = _convert_to_signs(labels), True
+        input_hashes = batch.hashes if inputs is features else hash_records(inputs)
+        self._announcements.append(_Announcement(input_hashes, batch.hashes, batch.signs))
 
     def flush_announcement(self) -> None:
         if (batch := self._announced_batch) is not None:
@@ -151,21 +160,38 @@ class BatchObserver:
         self._wrappers.close()
         self._recent_batches.clear()
         self._announced_batch = self._last_function = None
-        self._has_wrappers = self._has_announcements = False
+        self._announcements.clear()
+        self._has_wrappers = False
 
     def _record_labels(self, batch: ObservedBatch, gradients: torch.Tensor | None) -> None:
         self._recent_batches.clear()
         if gradients is None or batch.is_superseded:
             return
         if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
-            batch.hashes, batch.signs, self._announced_batch = announced.hashes, announced.signs, None
+            batch.hashes, batch.signs = self._match_announcements(batch.hashes)
+            self._announced_batch = None
             batch.is_announced, batch.label_problem = True, None
-        elif self._has_announcements:  # Such as a second pass over an announced batch.
+        elif self._announcements:  # Such as a second pass over an announced batch.
             return
         elif batch.signs is None:
             batch = replace(batch, gradients=gradients.detach().clone())
         self._last_function = batch.function
         self._add_batch(batch)
+
+    def _match_announcements(self, input_hashes: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+        """Return the records' hashes and signs. A loop may have shuffled the batch, or have announced later ones.
+
+        A record whose inputs were never announced has been transformed, and has its index in the last announcement.
+        """
+        known = _Announcement(
+            *(torch.cat(parts).to(input_hashes.device) for parts in zip(*self._announcements, strict=True))
+        )
+        sorted_hashes, order = known.input_hashes.sort()
+        matches = order[torch.searchsorted(sorted_hashes, input_hashes).clamp(max=len(order) - 1)]
+        indices = torch.arange(len(order) - len(input_hashes), len(order), device=order.device)
+        is_moved = (known.input_hashes[indices] != input_hashes) & (known.input_hashes[matches] == input_hashes)
+        indices = torch.where(is_moved, matches, indices)
+        return known.record_hashes[indices], known.signs[indices]
 
 
 _observers: dict[int, BatchObserver] = {}

@@ -30,7 +30,7 @@ def read_signs(scores: torch.Tensor, gradients: torch.Tensor) -> torch.Tensor:
 
     `scores` are logits, probabilities, two class logits or two log-probabilities. Each class may have a weight.
     """
-    precision = torch.finfo(scores.dtype)
+    precision = torch.finfo(torch.float32 if scores.dtype == torch.float64 else scores.dtype)  # The loss may cast.
     scores, gradients = scores.cpu().double(), gradients.cpu().double()
     values, slopes = compute_log_odds(scores), compute_log_odds(gradients)
     if not (slopes.isfinite().all() and values.isfinite().all()) or slopes.count_nonzero() < _MIN_VERIFIED_COUNT:

@@ -79,7 +79,8 @@ class OptimizerTracker:
 def reset_optimizer(optimizer: Optimizer) -> None:
     """Give `optimizer` the state of a new one. Adagrad creates that in its constructor, up to PyTorch 2.8 at least."""
     optimizer.state.clear()
-    if (initial_value := optimizer.defaults.get("initial_accumulator_value")) is not None:
+    if isinstance(getattr(optimizer, "optimizer", optimizer), torch.optim.Adagrad):  # A framework may have wrapped it.
+        initial_value = optimizer.defaults["initial_accumulator_value"]
         groups = [dict(group) for group in optimizer.param_groups]
         optimizer.state.update(torch.optim.Adagrad(groups, initial_accumulator_value=initial_value).state)
 
@@ -108,13 +109,13 @@ def _find_weight_keys(optimizer: Optimizer, record: _OptimizerRecord) -> None:
     states = [state for state in optimizer.state.values() if isinstance(state, dict)]
     for key in set().union(*states) - record.known_keys:
         record.known_keys.add(key)
-        squared_distance = squared_norm = 0.0
+        squared_distance, squared_norm, has_values = 0.0, 0.0, False
         for parameter in _list_parameters(optimizer):
             if parameter.numel() > 1 and (values := _get_state_values(optimizer, parameter, key)) is not None:
-                weights = parameter.detach().float().flatten()
+                weights, has_values = parameter.detach().float().flatten(), True
                 squared_distance += float((values.flatten().to(weights) - weights).square().sum())
                 squared_norm += float(weights.square().sum())
         if squared_distance < _MAX_COPY_DISTANCE**2 * squared_norm:
             record.weight_keys.add(key)
-        elif not (squared_distance or squared_norm):  # Zeros may be a copy or a moment.
+        elif has_values and not (squared_distance or squared_norm):  # Zeros may be a copy or a moment.
             record.known_keys.discard(key)
