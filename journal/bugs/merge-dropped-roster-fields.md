@@ -10,6 +10,9 @@
 changed it since their fork. K, f and their minimum move together. Privacy takes the lowest epsilon and delta of all branches, and stays closed. A conflict is printed, and its roster's file is renamed instead of deleted.
 A roster stays in the log if it alone records the revocation of a member that the store never had.
 
+The first merge compared a branch only with the store's. Seed 110 of `test_restore_sequences.py` then reported a record count as lost that a later, also lost epoch had replaced; had that epoch
+returned to the original value, the old one would have come back. A value that any newer branch has had is now outdated, and a lost epoch's rosters stay in the log.
+
 `sign` could also overwrite a saved roster with another branch's of the same number. The second one now gets its hash in its name.
 
 **Tests.** `test_every_lost_field_returns_and_keeps_later_changes`, `test_merge_takes_the_strictest_terms_and_keeps_a_roster_that_it_cannot_repeat` and

@@ -479,3 +479,17 @@ def test_setting_of_the_store_wins_against_a_longer_branch_that_a_revert_lost(co
     report = consortium.call(restore_store(consortium.cluster))
     assert consortium.roster.parameters.max_staleness == 77
     assert report.losses == ["the setting max_staleness=66 in roster 3"]
+
+
+@pytest.mark.parametrize("max_staleness", [66, 128])
+def test_setting_of_an_older_lost_epoch_does_not_return(consortium, run_volary, max_staleness):
+    consortium.restore_backup()
+    run_volary("consortium set admin.toml -S 55")
+    other_backup = consortium.call(create_backup(consortium.cluster))
+    consortium.restore_backup()
+    run_volary(f"consortium set admin.toml -S {max_staleness}")
+    consortium.restore_backup()
+    consortium.revoke(OBSERVER_ID)
+    report = consortium.call(restore_store(consortium.cluster, other_backup))
+    assert consortium.roster.parameters.max_staleness == max_staleness
+    assert not any("setting" in loss for loss in report.losses)

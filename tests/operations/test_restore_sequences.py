@@ -170,7 +170,7 @@ class Operator:
             assert (await client.get_outcome(update_id)).state in (UpdateState.MERGED, UpdateState.REJECTED)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(5), 110])
 def test_restores_keep_exactly_what_was_confirmed(cluster, run_volary, seed):
     operator = Operator(cluster, seed)
     weights = {

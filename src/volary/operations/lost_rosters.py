@@ -58,8 +58,11 @@ async def find_lost_changes(client: StoreClient, log: AdminLog, other_logs: Sequ
     steps += [f"set {conflict}, if it is still needed" for conflict in conflicts]
     # The roster of an epoch that never started stays, since the next epoch must have a higher number.
     lost_names = [other for other in tree.list_diverged_names(name) if not tree.rosters[other].is_epoch_start]
-    if not steps and _has_own_revocation(tree, name):
-        lost_names = []
+    if not steps:
+        # A lost epoch's rosters show which values of older branches, which backups still hold, were replaced there.
+        epochs = {tree.rosters[other].epoch_number for other in tree.list_ancestors(name)}
+        lost_names = [other for other in lost_names if tree.rosters[other].epoch_number in epochs]
+        lost_names = [] if _has_own_revocation(tree, name) else lost_names
     return LostChanges(current, merged, steps, unsaved_rosters, [saved[item] for item in lost_names if item in saved])
 
 

@@ -184,26 +184,31 @@ class RosterTree:
         return [other for other, is_diverged in related_names.items() if is_diverged]
 
     def _merge_settings(self, roster: Roster, base_name: str, branch_names: list[str]) -> tuple[Roster, list[str]]:
-        """A three-way merge. A branch's value applies unless the selected branch has changed it since their fork."""
+        """A three-way merge. A branch's value applies unless the selected branch has changed it since their fork.
+
+        A value that a newer branch had at any time is outdated: a restore or a merge has already applied it there.
+        """
         source_names: dict[SettingKey, str] = {}
         conflicts = []
-        list_ancestors = functools.cache(self.list_ancestors)
-        for name in branch_names:
-            branch, ancestors = self.rosters[name], set(list_ancestors(name))
-            for key in list_setting_keys(branch):
-                source_name, value = source_names.get(key, base_name), get_setting(branch, key)
-                if key[0] is not None and (
-                    key[0] not in roster.members or roster.members[key[0]].role is not branch.members[key[0]].role
-                ):
+
+        @functools.cache
+        def list_rosters_since_fork(name: str, other_name: str) -> list[Roster]:
+            names, other_names = self.list_ancestors(name), set(self.list_ancestors(other_name))
+            return [self.rosters[item] for item in names[: len(set(names) - other_names) + 1]]
+
+        for index, name in enumerate(branch_names):
+            branch = self.rosters[name]
+            newer_rosters = [
+                item for other in (base_name, *branch_names[:index]) for item in list_rosters_since_fork(other, name)
+            ]
+            shared_ids = sorted(branch.members.keys() & roster.members.keys())
+            member_ids = [key for key in shared_ids if branch.members[key].role is roster.members[key].role]
+            for key in list_setting_keys(branch, member_ids):
+                value = get_setting(branch, key)
+                if any(get_setting(item, key) == value for item in newer_rosters):
                     continue
-                values = []
-                for other in list_ancestors(source_name):
-                    values.append(get_setting(self.rosters[other], key))
-                    if other in ancestors or values[-1] == value:
-                        break
-                if value in values:
-                    continue
-                if len(set(values)) == 1:
+                selected_rosters = list_rosters_since_fork(source_names.get(key, base_name), name)
+                if len({get_setting(item, key) for item in selected_rosters}) == 1:
                     source_names[key] = name
                 else:
                     conflicts.append(describe_setting(branch, key))

@@ -37,10 +37,10 @@ def list_differences(old: Roster, new: Roster) -> list[str]:
     return lines
 
 
-def list_setting_keys(roster: Roster) -> Iterator[SettingKey]:
+def list_setting_keys(roster: Roster, member_ids: Iterable[str]) -> Iterator[SettingKey]:
     yield None, _BUFFER_FIELDS
     yield from ((None, (name,)) for name in asdict(roster.parameters) if name not in _BUFFER_FIELDS)
-    yield from ((member_id, names) for member_id in roster.members for names in (("record_count",), ("url",)))
+    yield from ((member_id, names) for member_id in member_ids for names in (("record_count",), ("url",)))
 
 
 def get_setting(roster: Roster, key: SettingKey) -> tuple[Any, ...]:
