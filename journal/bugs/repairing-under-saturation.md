@@ -1,13 +1,12 @@
-# A saturated replica stays `repairing`
+# A replica under steady load stayed `repairing` (fixed)
 
 **Found by** an independent tester (a model), in one of three shortened runs of `scenarios/standin.toml` at 90 updates a second. The killed replica was not `ready` 60 s after its restart.
-Commits continued, and no promise broke. That run's logs were not kept.
+A later tester (a model) showed that it needs no saturation: 26 updates a second and 0.5 s of delay at one replica suffice, with 2 to 21 payloads missing at a time.
 
-**Likely cause.** A `ready` replica tolerates a payload that is in transit for one inventory. To become `ready`, it needs an inventory with no such payload, which steady load makes rare.
-In a fourth run, on a starved machine, the restart took 31 s, and a replica that was never down stayed `repairing` for 39 s after it lacked four payloads.
-Release 0.7.0 has the same condition, but its trainers submit a third as often there.
+**Cause.** A `ready` replica tolerates a payload that is in transit for one inventory. To become `ready`, it needed an inventory with no such payload, which steady load makes rare.
 
-**Not fixed.** The same tolerance could apply to the transition whenever the previous inventory is recent. That changes what `ready` tells an operator who is about to take another replica's disk,
-so it needs the fault scenarios and the independent check again.
+**Fix.** The tolerance applies whenever the previous inventory is under 6 s old. `ready` thus means the same on entry as afterwards: the replica holds everything that existed at its previous inventory.
 
-**Test.** `test_replica_becomes_ready_while_only_new_payloads_are_in_transit` is expected to fail.
+**Result.** The tester's script depends on a race, and passed in one run on release 0.8.0 on a loaded machine, so its pass is no evidence. The test is deterministic.
+
+**Test.** `test_replica_becomes_ready_while_only_new_payloads_are_in_transit` in `tests/store/test_replica_loss.py`.

@@ -64,6 +64,8 @@ ALLOWED_ROLES = {
     ("GET", f"/v1/peer/copies/{NAME}/0"): {Role.REPLICA},
     ("GET", f"/v1/peer/retention/{NAME}/0"): {Role.REPLICA},
     ("POST", "/v1/peer/reads/update"): {Role.REPLICA},
+    ("POST", "/v1/peer/searches"): {Role.REPLICA},
+    ("GET", f"/v1/peer/assemblies/{'0' * 64}"): {Role.REPLICA},
     ("GET", f"/v1/peer/history/{NAME}/8"): {Role.REPLICA},
     ("GET", "/v1/peer/checkpoint/0"): {Role.REPLICA},
     ("GET", f"/v1/peer/segments/{NAME}/0"): {Role.REPLICA},

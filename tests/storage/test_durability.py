@@ -110,7 +110,7 @@ async def test_the_last_reachable_copy_of_a_pending_update_cannot_be_revoked(tmp
     async with ShardedCluster(tmp_path, 3) as cluster:
         update_id, replica = await cluster.submit_update(cluster.trainer_ids[0]), cluster.replicas[0]
 
-        async def fetch_nothing(_):
+        async def fetch_nothing(*_):
             return None
 
         fetch_envelope, replica.storage.fetch_envelope = replica.storage.fetch_envelope, fetch_nothing
@@ -136,7 +136,7 @@ async def test_a_restarted_replica_misses_no_payload_that_the_nodes_have_yet_to_
 
     async def poll_when_released(*arguments):
         await is_released.wait()
-        await poll_node(*arguments)
+        return await poll_node(*arguments)
 
     async with ShardedCluster(tmp_path, 3) as cluster:
         await cluster.wait_for_outcomes(await cluster.submit_updates(cluster.trainer_ids[:3]))

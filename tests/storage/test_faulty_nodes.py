@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import shutil
 
 import numpy as np
 import pytest
@@ -14,14 +15,15 @@ from tests.support.storage import ShardedCluster
 from volary.codec.slicing import hash_pieces, split_payload
 from volary.codec.sparse import count_entries, encode_update, get_max_entry_count, get_max_payload_size
 from volary.protocol import storage as messages
+from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.storage import STEPS_PATH, Bundle, Registration, StepProgress
 from volary.protocol.update import compute_slice_root, compute_update_id
 from volary.storage import step_sessions
 from volary.store.commit import sharded_step
-from volary.store.shards import rounds
-from volary.store.shards.bundles import select_pieces
+from volary.store.shards import nodes, rounds
+from volary.store.shards.bundles import create_bundle, select_pieces
 from volary.store.shards.calls import StorageCalls
 from volary.store.shards.inventories import Inventories
 
@@ -59,6 +61,32 @@ async def test_a_spare_node_computes_the_slices_of_two_that_hang(tmp_path, monke
         for index in (0, 1):
             intercept_step(cluster.nodes[index], withhold_progress)
         await commit_on_nodes(cluster)
+
+
+async def test_spare_nodes_compute_a_slice_whose_holders_all_hang_and_the_next_step_omits_those(tmp_path, monkeypatch):
+    monkeypatch.setattr(rounds, "LAG_SECONDS", 0.2)
+    monkeypatch.setattr(nodes, "STALL_PENALTY_SECONDS", 3600.0)
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        storage = cluster.replicas[0].storage
+        hung_ids = {node_id for node_id, mask in storage.assign_slices().items() if mask & 1}
+        record_stall = storage.record_step_stall  # On a loaded machine, other nodes exceed this LAG_SECONDS too.
+        storage.record_step_stall = lambda node_id: node_id in hung_ids and record_stall(node_id)
+        for index, node in cluster.nodes.items():
+            if cluster.get_node_id(index) in hung_ids:
+                intercept_step(node, withhold_progress)
+        await commit_on_nodes(cluster)
+        assert storage.stalled_ids == hung_ids
+        monkeypatch.setattr(rounds, "LAG_SECONDS", 3600.0)
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+
+
+async def test_all_attempts_on_the_nodes_share_one_timeout(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(sharded_step, "STEP_TIMEOUT", 0.5)
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        for node in cluster.nodes.values():
+            intercept_step(node, withhold_progress)
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+    assert caplog.messages.count("the step failed on the storage nodes") == 1
 
 
 async def test_the_stall_timeout_excludes_two_nodes_that_send_no_response(tmp_path, monkeypatch):
@@ -184,6 +212,48 @@ async def test_a_node_whose_reads_fail_is_asked_last(tmp_path, monkeypatch):
         assert failure_count == 1
 
 
+async def test_a_node_whose_reads_trickle_delays_at_most_one_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(nodes, "SLOW_READ_SECONDS", 1.0)
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_id, blobs = await cluster.submit_update(cluster.trainer_ids[0]), cluster.replicas[0].blobs
+        slow_id, delayed_paths = cluster.get_node_id(0), []
+
+        async def block_reads(node_id, path):
+            if (node_id, path) == (slow_id, messages.READS_PATH):
+                delayed_paths.append(path)
+                await asyncio.Event().wait()
+
+        intercept_calls(cluster, block_reads)
+        record_failure = blobs.storage._record_read_failure  # On a loaded machine, the others can be slow too.
+        blobs.storage._record_read_failure = lambda node_id: node_id == slow_id and record_failure(node_id)
+        blobs.storage.inventories.is_overdue = lambda _: False
+        while not delayed_paths:
+            assert await blobs.read_without_storing(BlobKind.UPDATE, update_id)
+        for _ in range(10):
+            assert await blobs.read_without_storing(BlobKind.UPDATE, update_id)
+        assert len(delayed_paths) == 1
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+async def test_a_false_report_does_not_keep_a_wiped_replica_from_fetching_an_update(tmp_path, is_committed):
+    """Two nodes report the update, but one has a single slice and the other none."""
+    async with ShardedCluster(tmp_path, 3, replica_count=3) as cluster:
+        header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
+        bundle, update_id = (
+            create_bundle(cluster.layout, header, sign_update(cluster, header), payload),
+            compute_update_id(header),
+        )
+        await (await cluster.connect(header.trainer)).submit_update(header, payload)
+        if is_committed:
+            await cluster.check_merged([await cluster.submit_update(key, False) for key in cluster.trainer_ids[1:3]])
+        assert await cluster.nodes[0].calls.push_bundle(cluster.get_node_id(1), select_pieces(bundle, 1))
+        cluster.nodes[0].log.list_changes = lambda _: {update_id: 0b1111}
+        await cluster.stop_replica(2)
+        shutil.rmtree(cluster.configs[2].data_directory / "blobs/update")
+        await cluster.start_replicas(2)
+        await wait_until(lambda: cluster.replicas[2].blobs.directory.payloads.find_location(update_id))
+
+
 @pytest.mark.parametrize("is_sliced", [True, False])
 async def test_a_node_and_a_trainer_cannot_store_an_update_above_the_size_limit(tmp_path, is_sliced):
     async with ShardedCluster(tmp_path, 3) as cluster:
@@ -269,5 +339,7 @@ async def test_a_node_that_claims_overload_does_not_keep_a_trainer_from_the_repl
 
     async with ShardedCluster(tmp_path, 3) as cluster:
         cluster.gateways[0].submissions.submit_update = claim_overload
+        client = await cluster.get_client(cluster.trainer_ids[0])  # Its head still shows the nodes as active.
         await cluster.stop_nodes(1)
-        assert cluster.is_on_replica(await cluster.submit_update(cluster.trainer_ids[0]))
+        acknowledgement = await client.submit_update(*cluster.create_sliced_update(cluster.trainer_ids[0]))
+        assert cluster.is_on_replica(acknowledgement.update_id)

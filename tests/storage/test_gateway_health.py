@@ -7,8 +7,10 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
+from volary.protocol.errors import UnavailableError
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.storage import dispatch, gateway
+from volary.storage.node import _supervise_gateway
 
 HEALTH = StorageNodeHealth("a/storage", "", "ready", 0)
 
@@ -25,6 +27,25 @@ async def test_the_gateway_counts_as_stalled_until_it_answers():
             await wait_until(lambda: received)
         monitor.send_health(HEALTH, frozenset())
         assert not monitor.is_stalled()
+
+
+async def test_a_gateway_that_hangs_is_replaced_and_one_that_fails_ends_the_node(monkeypatch):
+    monkeypatch.setattr(dispatch, "_HANG_POLL_SECONDS", 0.001)
+    start_count = 0
+
+    async def run_gateway():
+        nonlocal start_count
+        if (start_count := start_count + 1) > 1:
+            raise UnavailableError("exited")
+        for _ in range(dispatch.RESTART_UNANSWERED_COUNT + 1):
+            monitor.send_health(HEALTH, frozenset())
+        await asyncio.Event().wait()
+
+    with contextlib.ExitStack() as stack:
+        channel, _ = map(stack.enter_context, dispatch.create_channel())
+        monitor = dispatch.GatewayMonitor(channel)
+        with pytest.raises(UnavailableError, match="exited"):
+            await _supervise_gateway(run_gateway, monitor)
 
 
 @pytest.mark.integration

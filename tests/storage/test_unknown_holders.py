@@ -169,7 +169,7 @@ async def test_stopped_holders_of_a_pending_update_cannot_be_revoked(tmp_path, i
     async with ShardedCluster(tmp_path, 3) as cluster:
         update_id = await cluster.submit_update(cluster.trainer_ids[0])
 
-        async def fetch_nothing(_):
+        async def fetch_nothing(*_):
             return None
 
         storage = cluster.replicas[0].storage

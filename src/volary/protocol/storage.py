@@ -4,7 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from volary.protocol.encoding import Count, Hash
+from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.messages import Refusal, SealedBuffer
 from volary.protocol.roster import Signature, Signed
 from volary.protocol.update import UpdateHeader
@@ -31,6 +31,8 @@ REGISTRATIONS_PATH = "/v1/registrations"
 
 MAX_BATCH_SIZE = 128
 """Of reads, copy orders and registrations."""
+MAX_STEP_BYTES = 256 * 2**20
+"""Of the inputs in a `StepCall`, and of the outputs in one answer."""
 COPY_TIMEOUT_SECONDS = 15.0
 """How long a node waits for the source of a `CopyOrder`."""
 ADMISSION_HOLD_SECONDS = 2.5
@@ -64,11 +66,13 @@ class InventoryQuery(msgspec.Struct, frozen=True):
     """Updates that the replica no longer needs, each with the cursor at which it decided that."""
     denied_fingerprints: frozenset[Hash] = frozenset()
     """Certificates in the roster that a lost roster has revoked."""
+    max_count: PositiveCount | None = None
+    """Of the answer's `masks`."""
 
 
 class InventoryChanges(msgspec.Struct, frozen=True):
     log_id: str
-    """Changes with each start of the node. If it differs from the query's, `masks` is the whole inventory."""
+    """Changes with each start of the node. If it differs from the query's, `masks` starts the inventory anew."""
     cursor: Count
     masks: dict[Hash, Mask]
     """By update ID: the slices that the node has fsynced."""
@@ -80,6 +84,8 @@ class InventoryChanges(msgspec.Struct, frozen=True):
     is_disk_failing: bool = False
     has_unreadable_records: bool = False
     """The node may hold any slice that its inventory omits."""
+    is_partial: bool = False
+    """Further changes follow `cursor`."""
 
 
 class StepContext(msgspec.Struct, frozen=True):

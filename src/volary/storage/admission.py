@@ -67,7 +67,7 @@ class UploadPacer:
     async def wait_for_admission(self, size: int, waited_seconds: float = 0.0) -> None:
         """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests.
 
-        A refused trainer keeps its position by `waited_seconds`. A false value gains it at most one update per version.
+        A refused trainer keeps its position by `waited_seconds`.
         """
         try:
             async with asyncio.timeout(ADMISSION_HOLD_SECONDS), self._queue.acquire(self._get_time() - waited_seconds):
@@ -87,6 +87,10 @@ class UploadPacer:
         start_time = max(self._next_time, now - _BURST_SECONDS)
         self._next_time = start_time + size / self.bytes_per_second
         return max(0.0, self._next_time - now)
+
+    def release_bytes(self, size: int) -> None:
+        """Undo `reserve_bytes` for an upload that will not follow."""
+        self._next_time -= size / self.bytes_per_second
 
     def record_scatter(self, seconds: float, stored_size: int) -> None:
         """The rate rises only while uploads wait for it. While a long queue drains, it stays near the throughput."""

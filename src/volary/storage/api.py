@@ -1,5 +1,6 @@
 """A storage node's endpoints. Those for trainers and for downloads have the paths and the format of a replica's."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -24,12 +25,21 @@ from volary.storage.copies import SliceCopies
 from volary.storage.denials import Denials
 from volary.storage.downloads import BlobCache
 from volary.storage.metrics import StorageMetrics
+from volary.storage.request_limits import RequestLimits
 from volary.storage.scatter import Scatter
 from volary.storage.slice_log import SliceLog
 from volary.storage.step_sessions import StepSessions
 from volary.storage.submission import StorageSubmissions
 from volary.store.api.downloads import DownloadPacer
-from volary.store.api.messages import BlobPath, BlobQuery, UpdatePath, create_json_response, parse_fields, read_object
+from volary.store.api.messages import (
+    MAX_MESSAGE_BYTES,
+    BlobPath,
+    BlobQuery,
+    UpdatePath,
+    create_json_response,
+    parse_fields,
+    read_object,
+)
 from volary.store.api.routes import ANY_ROLE, SERVER_ROLES, Route
 from volary.store.api.updates import discard_body, parse_submit
 from volary.store.ledger.membership import Membership
@@ -38,7 +48,7 @@ from volary.store.submit.uploads import RateLimiter, Uploads
 
 SUBMITS_PER_SECOND = 8.0
 """Per trainer."""
-_MAX_BODY_BYTES = 256 * 2**20
+_MAX_QUERY_BYTES = 16 * 2**20
 
 
 def _create_response(value: object) -> web.Response:
@@ -134,20 +144,24 @@ class SliceApi:
     sessions: StepSessions
     denials: Denials
     is_gateway_stalled: Callable[[], bool]
+    _limits: RequestLimits = field(default_factory=RequestLimits, init=False)
 
     def list_routes(self) -> list[Route]:
         routes = [
-            (messages.BUNDLES_PATH, self._store_bundles, SERVER_ROLES),
-            (messages.READS_PATH, self._read_bundles, SERVER_ROLES),
-            (messages.COPIES_PATH, self._copy_slices, {Role.REPLICA}),
-            (messages.INVENTORY_PATH, self._get_inventory, {Role.REPLICA}),
-            (messages.STEPS_PATH, self._advance_step, {Role.REPLICA}),
-            (messages.OUTPUTS_PATH, self._get_outputs, {Role.REPLICA}),
+            (messages.BUNDLES_PATH, self._store_bundles, SERVER_ROLES, self.calls.max_push_size),
+            (messages.READS_PATH, self._read_bundles, SERVER_ROLES, MAX_MESSAGE_BYTES),
+            (messages.COPIES_PATH, self._copy_slices, {Role.REPLICA}, MAX_MESSAGE_BYTES),
+            (messages.INVENTORY_PATH, self._get_inventory, {Role.REPLICA}, _MAX_QUERY_BYTES),
+            (messages.STEPS_PATH, self._advance_step, {Role.REPLICA}, messages.MAX_STEP_BYTES),
+            (messages.OUTPUTS_PATH, self._get_outputs, {Role.REPLICA}, MAX_MESSAGE_BYTES),
         ]
-        return [Route("POST", path, handler, roles, requires_ready=False) for path, handler, roles in routes]
+        return [
+            Route("POST", path, functools.partial(self._limits.handle_request, handler, max_size), roles)
+            for path, handler, roles, max_size in routes
+        ]
 
     async def _store_bundles(self, request: web.Request, caller: Identity) -> web.Response:
-        bundles = await read_object(request, list[Bundle], _MAX_BODY_BYTES)
+        bundles = await read_object(request, list[Bundle], self.calls.max_push_size)
         try:
             update_ids = list(map(self.calls.verify_bundle, bundles))
         except IntegrityError as error:
@@ -168,27 +182,29 @@ class SliceApi:
         return _create_response(await self.copies.copy_slices(order.source_id, order.masks))
 
     async def _get_inventory(self, request: web.Request, caller: Identity) -> web.Response:
-        query, log = await read_object(request, InventoryQuery, _MAX_BODY_BYTES), self.log
+        query, log = await read_object(request, InventoryQuery, _MAX_QUERY_BYTES), self.log
         self.denials.record_report(caller.member_id, query.denied_fingerprints)
         cursor = 0
         if query.log_id == log.log_id:
             await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
             if (cursor := query.cursor) == log.cursor:
                 await log.changed.wait(messages.HOLD_SECONDS)
+        masks, next_cursor = log.list_page(cursor, query.max_count)
         changes = InventoryChanges(
             log_id=log.log_id,
-            cursor=log.cursor,
-            masks=log.list_changes(cursor),
+            cursor=next_cursor,
+            masks=masks,
             free_disk_bytes=log.disk.free_bytes,
             is_disk_full=not log.disk.is_writable,
             is_gateway_stalled=self.is_gateway_stalled(),
             is_disk_failing=log.disk.is_failing and not log.disk.is_full,
             has_unreadable_records=log.has_unreadable_records,
+            is_partial=next_cursor != log.cursor,
         )
         return _create_response(changes)
 
     async def _advance_step(self, request: web.Request, caller: Identity) -> web.Response:
-        call = await read_object(request, StepCall, _MAX_BODY_BYTES)
+        call = await read_object(request, StepCall, messages.MAX_STEP_BYTES)
         if not call.mask:
             raise RefusalError(Reason.BAD_REQUEST, "mask names no slice")
         return _create_response(await self.sessions.advance_step(caller.member_id, call))

@@ -21,9 +21,11 @@ from volary.store.api.listener import BACKLOG, BatchAcceptor
 MAX_MESSAGE_BYTES = 2**20
 MAX_UNANSWERED_COUNT = 20
 """Of health messages. A count, unlike a timeout, does not advance while both processes are paused."""
+RESTART_UNANSWERED_COUNT = 80
 
 _DEFER_SECONDS = 10
 """The kernel reports a connection once its first bytes have arrived, or after this long."""
+_HANG_POLL_SECONDS = 0.5
 _PEEK_SIZE = 2048
 _CHANNEL_BUFFER_BYTES = 4 * 2**20
 _LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
@@ -77,6 +79,12 @@ class GatewayMonitor:
 
     def is_stalled(self) -> bool:
         return self._unanswered_count > MAX_UNANSWERED_COUNT
+
+    async def wait_for_hang(self) -> None:
+        """Return once the gateway has ignored RESTART_UNANSWERED_COUNT messages. Call it after each start."""
+        self._unanswered_count = min(self._unanswered_count, MAX_UNANSWERED_COUNT + 1)
+        while self._unanswered_count <= RESTART_UNANSWERED_COUNT:
+            await asyncio.sleep(_HANG_POLL_SECONDS)
 
     def send_health(self, health: StorageNodeHealth, denied_fingerprints: frozenset[str]) -> None:
         with contextlib.suppress(OSError):

@@ -1,6 +1,7 @@
 """What each process of a storage node knows of the store. It learns the roster and the layout like any client."""
 
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -60,13 +61,13 @@ class StoreFollower:
         self._head_version, self._poll_time = head.head.version, time.monotonic()
 
     def serve_routes(
-        self, routes: Iterable[Route], refusals: Counter, accept_connections: Acceptor
+        self, routes: Iterable[Route], refusals: Counter, accept_connections: Acceptor, max_roster_age: float
     ) -> AbstractAsyncContextManager[None]:
         """Serve the members of the roster until the block ends."""
         access = AccessControl(
             self.client.verifier.chain_id or "",
             self.membership,
-            check_ready=self._check_ready,
+            check_ready=functools.partial(self._check_roster_age, max_roster_age),
             refresh_roster=self._refuse_until_listed,
             refusals=refusals,
         )
@@ -76,8 +77,8 @@ class StoreFollower:
         connections = Connections(context, self.membership, self.config.link_bytes_per_second)
         return serve_application(app, connections, accept_connections)
 
-    def _check_ready(self) -> None:
-        if not self.is_ready:
+    def _check_roster_age(self, max_seconds: float) -> None:
+        if time.monotonic() - self._poll_time >= max_seconds:
             raise UnavailableError(f"{self.member_id} has no contact with a quorum of the replicas")
 
     async def _refuse_until_listed(self, *_: object) -> None:

@@ -29,7 +29,7 @@ from volary.storage.api import MemberApi
 from volary.storage.config import StorageConfig
 from volary.storage.dispatch import receive_connections
 from volary.storage.downloads import BlobCache
-from volary.storage.follower import FOLLOW_INTERVAL, StoreFollower, open_follower
+from volary.storage.follower import FOLLOW_INTERVAL, MAX_ROSTER_AGE_SECONDS, StoreFollower, open_follower
 from volary.storage.metrics import StorageMetrics
 from volary.storage.scatter import Scatter
 from volary.storage.submission import StorageSubmissions
@@ -105,7 +105,7 @@ async def run_gateway(
         stack.push_async_callback(gateway.close)
         accept = functools.partial(receive_connections, channel, gateway.record_health)
         await stack.enter_async_context(
-            follower.serve_routes(gateway.api.list_routes(), gateway.metrics.refusals, accept)
+            follower.serve_routes(gateway.api.list_routes(), gateway.metrics.refusals, accept, MAX_ROSTER_AGE_SECONDS)
         )
         on_start(gateway)
         await run_until_error(

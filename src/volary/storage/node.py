@@ -1,5 +1,6 @@
 """Assembly and life cycle of a storage node. Its main process holds the slices, and serves replicas and other nodes."""
 
+import asyncio
 import contextlib
 import functools
 import logging
@@ -9,7 +10,7 @@ from typing import NoReturn
 
 from prometheus_client import Counter
 
-from volary.concurrency import run_periodically, run_until_error
+from volary.concurrency import cancel_tasks, run_periodically, run_until_error
 from volary.files import create_directory, lock_directory
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.tls import create_client_context
@@ -28,6 +29,9 @@ from volary.storage.step_sessions import StepSessions
 from volary.store.ledger.membership import ROSTER_NAME
 from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.shards.calls import StorageCalls
+
+MAX_SERVER_ROSTER_AGE_SECONDS = 30.0
+"""With an older roster, the node serves no replica or storage node, since it may have been revoked."""
 
 _MAINTENANCE_INTERVAL = 0.5
 _READ_RETRY_INTERVAL = 2.0
@@ -80,6 +84,20 @@ class StorageNode:
         await self.sessions.start_spare_child()
 
 
+async def _supervise_gateway(
+    start_gateway: Callable[[], Coroutine[None, None, NoReturn]], monitor: GatewayMonitor
+) -> NoReturn:
+    """Replace a gateway that hangs. The error of one that ends is raised."""
+    while True:
+        tasks: list[asyncio.Task[None]] = [*map(asyncio.create_task, (monitor.wait_for_hang(), start_gateway()))]
+        try:
+            for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        finally:
+            await cancel_tasks(tasks)
+        logger.warning("restarting the gateway process, which does not answer")
+
+
 async def run_storage_node(
     config: StorageConfig,
     on_start: Callable[[StorageNode], None],
@@ -96,11 +114,17 @@ async def run_storage_node(
         listeners = stack.enter_context(open_listeners(config.listen_host, config.listen_port))
         refusals = Counter("volary_slice_refusals", "The callers log them.", ["reason"], registry=None)
         accept = functools.partial(dispatch_connections, listeners, channel)
-        await stack.enter_async_context(follower.serve_routes(node.api.list_routes(), refusals, accept))
+        await stack.enter_async_context(
+            follower.serve_routes(node.api.list_routes(), refusals, accept, MAX_SERVER_ROSTER_AGE_SECONDS)
+        )
         logger.info("serving", extra={"update_count": len(node.log)})
         on_start(node)
+
+        def start_gateway() -> Coroutine[None, None, NoReturn]:
+            return run_gateway(GatewaySettings(config, get_local_url(listeners[0]), node.get_health()), gateway_channel)
+
         await run_until_error(
-            run_gateway(GatewaySettings(config, get_local_url(listeners[0]), node.get_health()), gateway_channel),
+            _supervise_gateway(start_gateway, node.gateway_monitor),
             run_periodically(follower.follow_store, FOLLOW_INTERVAL),
             run_periodically(node.maintain_resources, _MAINTENANCE_INTERVAL),
             run_periodically(node.log.disk.probe_disk, PROBE_INTERVAL),

@@ -8,6 +8,7 @@ update since this node last stored it. An unreadable record is kept, and `has_un
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import mmap
 import operator
@@ -159,13 +160,21 @@ class SliceLog:
         return self._entries[update_id].mask if update_id in self._entries else 0
 
     def list_changes(self, cursor: int) -> dict[str, int]:
-        """Return the mask of each update that has changed after `cursor`."""
+        """Return the mask of each update that has changed after `cursor`, newest first."""
         masks = {}
         for update_id, entry in reversed(self._entries.items()):
             if entry.cursor <= cursor:
                 break
             masks[update_id] = entry.mask
         return masks
+
+    def list_page(self, cursor: int, max_count: int | None) -> tuple[dict[str, int], int]:
+        """Return the `max_count` oldest of `list_changes(cursor)`, and the cursor that they reach."""
+        masks = self.list_changes(cursor)
+        if max_count is None or len(masks) <= max_count:
+            return masks, self.cursor
+        page = dict(itertools.islice(reversed(masks.items()), max_count))
+        return page, self._entries[next(reversed(page))].cursor
 
     async def store_bundles(self, bundles: Iterable[tuple[str, Bundle]]) -> None:
         """`bundles` are verified, and paired with their update IDs. Return once they are fsynced."""

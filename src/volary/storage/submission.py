@@ -6,6 +6,7 @@ copies from the holders themselves.
 
 import asyncio
 import itertools
+import math
 import time
 from collections.abc import Awaitable, Callable
 
@@ -48,6 +49,8 @@ class StorageSubmissions:
         self.pacer = pacer
         self._admissions: dict[str, tuple[str, float]] = {}
         """By trainer: the ID of the update that it may upload, and the monotonic time until which it may begin."""
+        self._queued_trainers: set[str] = set()
+        self._turn_times: dict[str, float] = {}
         self._layout = layout
         self._client = client
         self._scatter = scatter
@@ -90,15 +93,35 @@ class StorageSubmissions:
         """Return the acknowledgement if the store has the update already."""
         trainer = admission.header.trainer
         admitted_id, deadline = self._admissions.get(trainer, ("", 0.0))
-        if admitted_id == update_id and time.monotonic() < deadline:
+        is_reserved = time.monotonic() < deadline
+        if admitted_id == update_id and is_reserved:
             return None
         if len(self._saves) >= MAX_SAVE_COUNT:
             raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
-        await self.pacer.wait_for_admission(admission.payload_size, waited_seconds)
-        if acknowledgement := _read_result(await self._queues[False].enqueue(admission)):
+        if not is_reserved:  # Otherwise this update takes over the bytes of the unused admission.
+            await self._reserve_bytes(trainer, admission.payload_size, waited_seconds)
+            deadline = time.monotonic() + ADMISSION_SECONDS
+        is_admitted = False
+        try:
+            acknowledgement = _read_result(await self._queues[False].enqueue(admission))
+            if is_admitted := acknowledgement is None:
+                self._admissions[trainer] = update_id, deadline
             return acknowledgement
-        self._admissions[trainer] = update_id, time.monotonic() + ADMISSION_SECONDS
-        return None
+        finally:
+            if not (is_admitted or is_reserved):
+                self.pacer.release_bytes(admission.payload_size)
+
+    async def _reserve_bytes(self, trainer: str, size: int, waited_seconds: float) -> None:
+        """A trainer has one position in the queue, and cannot claim to have waited since before its last turn."""
+        if trainer in self._queued_trainers:
+            raise RefusalError(Reason.RATE_LIMITED, f"another request of {trainer} is waiting for admission")
+        self._queued_trainers.add(trainer)
+        try:
+            max_seconds = time.monotonic() - self._turn_times.get(trainer, -math.inf)
+            await self.pacer.wait_for_admission(size, min(waited_seconds, max_seconds))
+            self._turn_times[trainer] = time.monotonic()
+        finally:
+            self._queued_trainers.remove(trainer)
 
     def _find_save(self, update_id: str, trainer: str) -> asyncio.Task[Signed] | None:
         saving_id, task = self._saves.get(trainer, (update_id, None))

@@ -11,10 +11,17 @@ from aiohttp import web
 from volary.identity.certificates import Identity
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import Count, Hash, decode_object, encode_object
-from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role
-from volary.store.api.messages import BlobPath, create_empty_response, create_json_response, parse_fields
+from volary.store.api.messages import (
+    BlobPath,
+    UpdatePath,
+    create_empty_response,
+    create_json_response,
+    parse_fields,
+    read_object,
+)
 from volary.store.api.routes import Route
 from volary.store.api.segments import SegmentApi
 from volary.store.blobs.directory import Blob
@@ -22,11 +29,13 @@ from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.membership import Membership
 from volary.store.monitoring.contacts import Contacts
-from volary.store.peers.replication import ReplicatedBlobs
+from volary.store.peers.replication import MAX_SEARCH_COUNT, ReplicatedBlobs
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 from volary.store.submit.submission import INLINE_VALIDATION_BYTES
 from volary.store.supervisor import EtcdSupervisor
+
+_MAX_SEARCH_BYTES = 128 * MAX_SEARCH_COUNT
 
 
 class _SnapshotPath(msgspec.Struct):
@@ -81,6 +90,8 @@ class PeerApi:
             ("POST", "confirmations/{kind}/{name}", self._confirm_blob),
             ("GET", "blobs/{kind}/{name}", self._get_blob),
             ("POST", "reads/{kind}", self._read_blobs),
+            ("POST", "searches", self._search_updates),
+            ("GET", "assemblies/{update_id}", self._assemble_update),
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
             ("GET", "checkpoint/{min_version}", segments.get_checkpoint),
             ("GET", "segments/{file_name}/{index}", segments.get_part),
@@ -168,6 +179,17 @@ class PeerApi:
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
         return web.Response(body=encode_object(await asyncio.to_thread(self.blobs.directory.read_blobs, kind, names)))
+
+    async def _search_updates(self, request: web.Request, caller: Identity) -> web.Response:
+        update_ids = await read_object(request, list[Hash], _MAX_SEARCH_BYTES)
+        return web.Response(body=encode_object(self.blobs.search_locally(update_ids)))
+
+    async def _assemble_update(self, request: web.Request, caller: Identity) -> web.Response:
+        """For a replica that cannot reach the storage nodes."""
+        update_id = parse_fields(request.match_info, UpdatePath).update_id
+        if (envelope := await self.blobs.storage.fetch_envelope(update_id)) is None:
+            raise UnavailableError(f"the reachable storage nodes lack a slice of update {update_id}")
+        return web.Response(body=envelope)
 
     async def _get_history(self, request: web.Request, caller: Identity) -> web.Response:
         path = parse_fields(request.match_info, _HistoryPath)

@@ -39,6 +39,8 @@ from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.submit.payload_repair import PayloadRepair
 
+ASSEMBLY_DELAY_SECONDS = 5.0
+
 _SEAL_POLL_SECONDS = 0.1
 _MAX_STEP_ATTEMPTS = 5
 """An attempt can find corrupt blobs in each of the step's four rounds of reads."""
@@ -82,6 +84,8 @@ class Committer:
         self._steps = Batcher(self._compute_batch, concurrency=1, max_batch_size=2**31)
         self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
+        self._assembly_wait: tuple[int, float] | None = None
+        """A version, and the monotonic time from which peers are asked to assemble its updates."""
         self.is_fetching_payloads = False
         self.last_step_seconds = 0.0
 
@@ -172,7 +176,7 @@ class Committer:
             is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and await self._sharded_step.is_preferred(
                 buffer, update_ids
             )
-            if missing_ids := await self._fetch_payloads(update_ids, needs_local_copy=not is_sharded):
+            if missing_ids := await self._fetch_payloads(buffer.seal, update_ids, needs_local_copy=not is_sharded):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
                 return
             start_time = time.monotonic()
@@ -198,12 +202,29 @@ class Committer:
                     await self._restore_input(buffer, kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
-    async def _fetch_payloads(self, update_ids: Sequence[str], needs_local_copy: bool) -> list[str]:
+    async def _fetch_payloads(self, seal: Seal, update_ids: Sequence[str], needs_local_copy: bool) -> list[str]:
         self.is_fetching_payloads = True
         try:
-            return await self._repair.fetch_payloads(update_ids, needs_local_copy)
+            missing_ids = await self._repair.fetch_payloads(update_ids, needs_local_copy)
+            if missing_ids and self._blobs.list_assembling_peers():
+                return await self._fetch_through_peers(seal, missing_ids)
+            return missing_ids
         finally:
             self.is_fetching_payloads = False
+
+    async def _fetch_through_peers(self, seal: Seal, update_ids: list[str]) -> list[str]:
+        """Return those that no peer could assemble. It loads the peers' links, so they first get time to commit."""
+        if self._assembly_wait is None or self._assembly_wait[0] != seal.version:
+            self._assembly_wait = seal.version, time.monotonic() + ASSEMBLY_DELAY_SECONDS
+        due_time = self._assembly_wait[1]
+
+        async def fetch_update(update_id: str) -> bool:
+            if time.monotonic() < due_time or self._ledger.view.head.version >= seal.version:
+                raise UnavailableError(f"version {seal.version} is left to the replicas that reach the storage nodes")
+            return await self._blobs.fetch_assembled_update(update_id)
+
+        results = await map_concurrently(fetch_update, update_ids)
+        return [update_id for update_id, is_fetched in zip(update_ids, results, strict=True) if not is_fetched]
 
     async def _run_sharded_step(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse | None:
         """Return None if `buffer` no longer awaits its step."""
@@ -252,6 +273,16 @@ class Committer:
     async def _read_chain_blob(self, name: str) -> bytes:
         return await self._blobs.read_blob(BlobKind.CHAIN, name)
 
+    async def _defer_updates(self, seal: Seal, update_ids: list[str], is_full: bool) -> None:
+        """A transaction takes only some. The next follows at once, unless another replica has amended `seal`."""
+        while await self._ledger.defer_updates(seal, update_ids, seed := secrets.token_bytes(32), is_full):
+            seal = self._ledger.view.seal
+            deferred_ids = set(seal.deferred_ids or ()).intersection(update_ids)
+            logger.warning("deferred updates", extra={"version": seal.version, "update_ids": sorted(deferred_ids)})
+            update_ids = [update_id for update_id in update_ids if update_id not in deferred_ids]
+            if not (update_ids and is_full and seal.seed == seed):
+                return
+
     async def _exclude_payloads(self, seal: Seal, missing_ids: list[str], update_count: int) -> None:
         view, deferred_ids = self._ledger.view, self._repair.select_unreachable(missing_ids)
         is_full = update_count + len(seal.unavailable_ids) - len(deferred_ids) >= seal.buffer_size
@@ -259,8 +290,7 @@ class Committer:
         # can arrive before the commit.
         is_next_full = len(view.pending.keys() - set(missing_ids)) >= seal.buffer_size
         if deferred_ids and (is_full or is_next_full or view.roster.parameters.max_staleness == 0):
-            if await self._ledger.defer_updates(seal, deferred_ids, secrets.token_bytes(32), is_full):
-                logger.warning("deferred updates", extra={"version": seal.version, "update_ids": deferred_ids})
+            await self._defer_updates(seal, deferred_ids, is_full)
         elif destroyed_ids := self._repair.select_destroyed(missing_ids):
             if await self._ledger.amend_seal(seal, destroyed_ids):
                 logger.error("payloads were destroyed", extra={"version": seal.version, "update_ids": destroyed_ids})

@@ -3,23 +3,28 @@
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import Callable, Sequence
 
 from volary.aggregation.step import is_sliced
 from volary.aggregator.worker import create_step_input
 from volary.concurrency import cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Seal
 from volary.protocol.encoding import Buffer, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.storage import StepContext
 from volary.protocol.update import UpdateHeader, decode_envelope
-from volary.store.commit.step_process import STEP_TIMEOUT, CombineRequest, StepProcess, StepResponse
+from volary.store.commit.step_process import CombineRequest, StepProcess, StepResponse
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.shards.bundles import decode_bundle_envelope, select_pieces
 from volary.store.shards.nodes import StorageNodes
 from volary.store.shards.rounds import Rounds
+
+STEP_TIMEOUT = 30.0
+"""For all attempts of one seal on the storage nodes. Half of the commit bound remains for the replica's step."""
 
 
 class ShardedStep:
@@ -28,10 +33,13 @@ class ShardedStep:
         self._blobs = blobs
         self._ledger = ledger
         self._process = process
+        self._seal: Seal | None = None
+        self._remaining_seconds = 0.0
 
     async def is_preferred(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> bool:
         """The step runs where most of its payloads are. Both ways give the same bytes."""
-        if not self._storage.is_active or not is_sliced(buffer.seal):
+        is_expired = buffer.seal == self._seal and self._remaining_seconds <= 0
+        if is_expired or not self._storage.can_compute_step or not is_sliced(buffer.seal):
             return False
         remote_ids = await self._blobs.select_missing(BlobKind.UPDATE, update_ids)
         return 2 * len(self._storage.select_readable(remote_ids)) > len(update_ids)
@@ -45,11 +53,16 @@ class ShardedStep:
         versions which others have committed would be late for every further one.
         """
         rounds = Rounds(self._storage, update_ids, functools.partial(self._provide_slices, update_ids), is_sealed)
+        if buffer.seal != self._seal:
+            self._seal, self._remaining_seconds = buffer.seal, STEP_TIMEOUT
+        start_time = time.monotonic()
         try:
-            async with contextlib.aclosing(rounds), asyncio.timeout(STEP_TIMEOUT):
+            async with contextlib.aclosing(rounds), asyncio.timeout(self._remaining_seconds):
                 return await self._run_rounds(rounds, buffer, update_ids)
         except TimeoutError:
             raise UnavailableError(f"the step of version {buffer.seal.version} took over {STEP_TIMEOUT} s") from None
+        finally:
+            self._remaining_seconds -= time.monotonic() - start_time
 
     async def _run_rounds(self, rounds: Rounds, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse:
         """The nodes read their slices while the context travels. They have verified each trainer's signature."""

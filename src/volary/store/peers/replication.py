@@ -6,17 +6,21 @@ import errno
 import functools
 import random
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+
+import msgspec
 
 from volary.concurrency import Batcher, cancel_tasks, map_concurrently, retrieve_exception
 from volary.identity.signatures import SignatureError
 from volary.protocol.blobs import BlobKind, verify_blob
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import Hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.ledger.membership import Membership
 from volary.store.peers.calls import Peers
 from volary.store.shards.nodes import StorageNodes
+
+MAX_SEARCH_COUNT = 8192
 
 _MAX_NAMES_PER_REQUEST = 1024
 _TARGET_REQUEST_SECONDS = 1.0
@@ -26,6 +30,19 @@ _SINGLE_FETCH_COUNT = 32
 _MAX_APPEND_BYTES = 8 * 2**20
 _CACHED_DELTA_COUNT = 4
 """Every bank asks for the newest deltas."""
+
+
+class SearchResult(msgspec.Struct, frozen=True):
+    """The updates that a replica cannot deliver."""
+
+    absent_ids: frozenset[Hash] = frozenset()
+    unreadable_ids: frozenset[Hash] = frozenset()
+    """A file that it cannot read may hold them."""
+    is_supported: bool = True
+    """False for a replica of release 0.8.0, which has no search and may hold any update."""
+
+    def is_held(self, update_id: str) -> bool:
+        return update_id not in self.absent_ids and update_id not in self.unreadable_ids
 
 
 class BlobMissingError(UnavailableError):
@@ -215,7 +232,7 @@ class ReplicatedBlobs:
         return data
 
     async def _fetch_from_peers(self, kind: BlobKind, name: str) -> bytes:
-        if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name)) is not None:
+        if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name, True)) is not None:
             return envelope
         peers = self._peers.list_reachable_peers()
         missing_count = 1
@@ -227,14 +244,91 @@ class ReplicatedBlobs:
                         self.verify_peer_blob(Blob(kind, name, memoryview(data)))
                         return data
                 missing_count += 1
+        if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name)) is not None:
+            return envelope
         is_destroyed = missing_count > len(self._peers.list_peers())
-        if is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.select_absent([name])):
-            await self.check_absent(kind, name)
-            raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
+        is_absent_on_nodes = is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.select_absent([name]))
+        raise await self._create_missing_error(kind, name, missing_count, bool(is_absent_on_nodes))
+
+    async def _create_missing_error(
+        self, kind: BlobKind, name: str, missing_count: int, is_absent_on_nodes: bool
+    ) -> UnavailableError:
+        """`missing_count` replicas lack the blob, including this one."""
+        is_destroyed = missing_count > len(self._peers.list_peers())
+        if is_destroyed and is_absent_on_nodes:
+            try:
+                await self.check_absent(kind, name)
+            except BlobUnreadableError as error:
+                return error
+            return BlobDestroyedError(f"no replica holds {kind} blob {name}")
         if kind is BlobKind.UPDATE and missing_count >= self._membership.majority_size and self.storage.may_hold(name):
             error_type: type[UnavailableError] = BlobUnreadableError
             if is_destroyed and await asyncio.to_thread(self.directory.is_absent, kind, name):
                 error_type = BlobOnNodesError
-            raise error_type(f"update {name} may be on storage nodes that {self._member_id} cannot reach")
+            return error_type(f"update {name} may be on storage nodes that {self._member_id} cannot reach")
         error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError
-        raise error_type(f"no reachable replica holds {kind} blob {name}")
+        return error_type(f"no reachable replica holds {kind} blob {name}")
+
+    async def find_missing_updates(self, update_ids: Sequence[str]) -> dict[str, UnavailableError]:
+        """Return the error of `read_blob` for each of `update_ids` that no reachable replica or storage node has.
+
+        This replica lacks them. Each peer gets one request per MAX_SEARCH_COUNT updates, instead of one per update.
+        """
+        names = list(self.storage.holdings.find_scarce_slices(update_ids, 1, self.storage.reachable_ids))
+        missing_counts = dict.fromkeys(names, 1)
+        for result in await self.search_peers(names):
+            missing_counts = {
+                name: count + (name in result.absent_ids)
+                for name, count in missing_counts.items()
+                if not result.is_held(name)
+            }
+        absent_ids = await self.storage.select_absent(missing_counts) if missing_counts else set()
+
+        def create_error(name: str) -> Awaitable[UnavailableError]:
+            return self._create_missing_error(BlobKind.UPDATE, name, missing_counts[name], name in absent_ids)
+
+        return dict(zip(missing_counts, await map_concurrently(create_error, missing_counts), strict=True))
+
+    async def search_peers(self, update_ids: Sequence[str]) -> list[SearchResult]:
+        """Return the result of each peer that answers."""
+
+        async def search_peer(peer: str) -> SearchResult | None:
+            result = SearchResult()
+            for start in range(0, len(update_ids), MAX_SEARCH_COUNT):
+                request = encode_object(update_ids[start : start + MAX_SEARCH_COUNT])
+                try:
+                    if (body := await self._peers.fetch_resource(peer, "/v1/peer/searches", request)) is None:
+                        return SearchResult(is_supported=False)
+                    part = decode_object(body, SearchResult)
+                except (UnavailableError, IntegrityError):
+                    return None
+                result = SearchResult(result.absent_ids | part.absent_ids, result.unreadable_ids | part.unreadable_ids)
+            return result
+
+        return list(filter(None, await map_concurrently(search_peer, self._peers.list_reachable_peers())))
+
+    def count_replicas(self) -> int:
+        return len(self._membership.replicas)
+
+    def search_locally(self, update_ids: Iterable[str]) -> SearchResult:
+        payloads = self.directory.payloads
+        absent_ids = frozenset(filter(payloads.is_absent, missing_ids := payloads.select_missing(update_ids)))
+        return SearchResult(absent_ids, frozenset(missing_ids - absent_ids))
+
+    def list_assembling_peers(self) -> list[str]:
+        """Return the peers that reach a storage node which this replica cannot."""
+        if not (node_ids := self.storage.inventories.select_nodes("unreachable")):
+            return []
+        peers = self._peers.list_reachable_peers()
+        return [peer for peer in peers if node_ids.difference(self._peers.get_health(peer).unreachable_storage_ids)]
+
+    async def fetch_assembled_update(self, update_id: str) -> bool:
+        """Have a peer assemble the update from the storage nodes, and store it. Return whether one did."""
+        peers = self.list_assembling_peers()
+        for peer in random.sample(peers, len(peers)):
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                if data := await self._peers.fetch_resource(peer, f"/v1/peer/assemblies/{update_id}"):
+                    self.verify_peer_blob(blob := Blob(BlobKind.UPDATE, update_id, memoryview(data)))
+                    await self.store_locally(blob)
+                    return True
+        return False

@@ -1,6 +1,6 @@
 """Keeps on this replica the payloads from which an audit recomputes the recent versions.
 
-It needs no copy of those on the storage nodes.
+It needs no copy of those that are safe on the storage nodes.
 """
 
 from volary.protocol.admission import UNREAD_PAYLOAD_REASONS
@@ -9,6 +9,7 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import decode_object
 from volary.store.chain.index import ChainIndex
 from volary.store.peers.replication import BlobDestroyedError, BlobOnNodesError, ReplicatedBlobs
+from volary.store.peers.scarce_updates import ScarceUpdates
 
 
 class RetainedPayloads:
@@ -16,9 +17,10 @@ class RetainedPayloads:
         self._retained_version_count = retained_version_count
         self._chain = chain
         self._blobs = blobs
+        self._scarce_updates = ScarceUpdates(blobs)
         self._ids_by_manifest: dict[bytes, list[str]] = {}
         self._missing_ids: set[str] = set()
-        self._absent_ids: set[str] = set()
+        self.absent_ids: set[str] = set()
         """No replica holds them, so the loss of a replica's disk loses none."""
 
     async def find_missing_payloads(self, head_version: int) -> dict[str, int]:
@@ -31,10 +33,13 @@ class RetainedPayloads:
             update_id: version
             for version, update_ids in enumerate(ids_by_manifest.values(), head_version + 1 - len(manifests))
             for update_id in update_ids
-            if update_id not in local_ids and not self._blobs.storage.is_retained(update_id)
+            if update_id not in local_ids
         }
+        sliced_ids = set(filter(self._blobs.storage.is_retained, versions))
+        for update_id in sliced_ids - await self._scarce_updates.select_held_by_peers(sliced_ids):
+            del versions[update_id]
         self._missing_ids = set(versions)
-        return {update_id: version for update_id, version in versions.items() if update_id not in self._absent_ids}
+        return {update_id: version for update_id, version in versions.items() if update_id not in self.absent_ids}
 
     async def _list_update_ids(self, manifest: bytes) -> list[str]:
         if manifest in self._ids_by_manifest:
@@ -47,6 +52,6 @@ class RetainedPayloads:
     async def repair_payloads(self) -> None:
         """Fetch those that the last call of `find_missing_payloads` found."""
         errors = await self._blobs.fetch_missing(BlobKind.UPDATE, self._missing_ids)
-        self._absent_ids = {
+        self.absent_ids = {
             name for name, error in errors.items() if isinstance(error, BlobDestroyedError | BlobOnNodesError)
         }

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Set
 
 from volary.protocol.monitoring import StorageStatus
 from volary.protocol.placement import AGREEMENT_COUNT, COPY_COUNT
@@ -18,6 +18,8 @@ ABANDONED_SECONDS = 120.0
 _MAX_REPAIR_COUNT = MAX_BATCH_SIZE
 """Updates of which one node gets a third copy in one pass."""
 _SCAN_CHUNK_SIZE = 2048
+_MAX_UNCORROBORATED_COUNT = 4096
+"""Updates that only one node reports, whose outcome one pass looks up. That node may have invented them."""
 
 
 class SliceMaintenance:
@@ -38,12 +40,28 @@ class SliceMaintenance:
         self._versions: dict[str, int] = {}
         """Of the committed updates in the holdings."""
         self._previously_pending_ids: set[str] = set()
-        self._pending_count = self._retained_count = 0
+        self._settled_ids: set[str] = set()
+        """Pending for a whole pass."""
+        self._scarce_count = 0
 
     def get_status(self) -> StorageStatus | None:
         if not (nodes := self._storage.inventories.list_health()):
             return None
-        return StorageStatus(tuple(nodes), self._storage.is_active, self._pending_count + self._retained_count)
+        return StorageStatus(tuple(nodes), self._storage.is_active, self._scarce_count)
+
+    async def count_scarce_updates(self, missing_ids: Set[str], local_ids: Set[str]) -> None:
+        """Count the updates that this replica lacks, and of which the reachable nodes have too few copies.
+
+        `missing_ids` are pending or retained, and perhaps on no node.
+        """
+        storage, pending = self._storage, self._ledger.view.pending
+        pending_ids = pending.keys() & self._settled_ids & storage.holdings.change_times.keys()
+        update_ids, count = list((pending_ids | self._versions.keys() | missing_ids) - local_ids), 0
+        for start in range(0, len(update_ids), _SCAN_CHUNK_SIZE):
+            chunk = update_ids[start : start + _SCAN_CHUNK_SIZE]
+            count += len(storage.holdings.find_scarce_slices(chunk, COPY_COUNT, storage.reachable_ids))
+            await asyncio.sleep(0)
+        self._scarce_count = count
 
     async def release_updates(self) -> None:
         change_times = self._storage.holdings.change_times
@@ -53,6 +71,9 @@ class SliceMaintenance:
         view = self._ledger.view
         self._versions = {name: version for name, version in self._versions.items() if name in change_times}
         new_ids = change_times.keys() - self._versions.keys() - view.pending.keys()
+        single_ids = list(itertools.filterfalse(self._storage.holdings.is_corroborated, new_ids))
+        new_ids.difference_update(single_ids)
+        new_ids.update(random.sample(single_ids, min(len(single_ids), _MAX_UNCORROBORATED_COUNT)))
         self._versions |= {name: outcome.version or 0 for name, outcome in self._chain.get_outcomes(new_ids).items()}
         last_expired_version = view.head.version - self._retained_version_count
         released_ids = [name for name, version in self._versions.items() if version <= last_expired_version]
@@ -61,6 +82,8 @@ class SliceMaintenance:
             cutoff = time.monotonic() - ABANDONED_SECONDS
             released_ids += [name for name in new_ids - self._versions.keys() if change_times[name] < cutoff]
         self._storage.inventories.release_updates(released_ids)
+        for name in released_ids:
+            self._versions.pop(name, None)
 
     async def repair_pending_updates(self) -> None:
         """Only reachable copies count, since the next step needs them.
@@ -71,9 +94,9 @@ class SliceMaintenance:
         storage, pending = self._storage, self._ledger.view.pending
         # The copies of an update that has just become pending may not be in the inventories yet.
         update_ids = [name for name in pending if name in self._previously_pending_ids]
+        self._settled_ids = set(update_ids)
         self._previously_pending_ids = set(pending) if storage.holdings.change_times else set()
         masks = await self._find_scarce_slices(update_ids, storage.reachable_ids)
-        self._pending_count = len(masks)
         if masks and self._is_repairer():
             urgent_masks = storage.holdings.find_scarce_slices(masks, AGREEMENT_COUNT, storage.reachable_ids)
             urgent_items = [(name, mask & masks[name]) for name, mask in urgent_masks.items()]
@@ -84,7 +107,6 @@ class SliceMaintenance:
     async def repair_retained_updates(self) -> None:
         """Only audits read these, so a node's copies count until it returns without them or is revoked."""
         masks = await self._find_scarce_slices(list(self._versions), None)
-        self._retained_count = len(masks)
         if masks and self._is_repairer():
             sample = random.sample(list(masks.items()), min(len(masks), 4 * _MAX_REPAIR_COUNT))
             self._start_repairs("retained", sample, COPY_COUNT, len(sample))

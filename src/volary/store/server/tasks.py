@@ -71,6 +71,7 @@ class ReplicaTasks:
             run_periodically(replica.storage.inventories.follow_roster, POLL_INTERVAL),
             run_periodically(self._when_ready(replica.slice_maintenance.repair_pending_updates), INVENTORY_INTERVAL),
             run_periodically(self._when_ready(replica.slice_maintenance.repair_retained_updates), RETENTION_INTERVAL),
+            run_periodically(self._when_ready(self._count_scarce_updates), INVENTORY_INTERVAL),
             run_periodically(self._when_ready(replica.slice_maintenance.release_updates), RETENTION_INTERVAL),
             run_periodically(self._when_ready(replica.collector.collect_payloads), RETENTION_INTERVAL),
             run_periodically(self._when_ready(replica.evaluations.combine_reports), EVALUATION_INTERVAL),
@@ -179,6 +180,8 @@ class ReplicaTasks:
     async def _check_resources(self) -> None:
         replica = self._replica
         replica.publisher.wake_polls()
+        if replica.publisher.is_ready:
+            replica.repair.record_readiness()
         replica.uploads.discard_expired()
         replica.free_disk_bytes = replica.blobs.directory.get_free_bytes()
         replica.ballast.allocate_space(replica.free_disk_bytes - replica.config.min_free_disk_bytes)
@@ -188,6 +191,13 @@ class ReplicaTasks:
             await self._replica.retained_payloads.repair_payloads()
         if not self._replica.inventory_checker.is_complete:
             self._repaired.notify_all()
+
+    async def _count_scarce_updates(self) -> None:
+        replica = self._replica
+        if replica.membership.storage_nodes:
+            missing_ids = replica.retained_payloads.absent_ids | replica.outcomes.missing_since.keys()
+            local_ids = await replica.blobs.list_local_names(BlobKind.UPDATE)
+            await replica.slice_maintenance.count_scarce_updates(missing_ids, local_ids)
 
     async def _retry_unreadable_blobs(self) -> None:
         """Also runs before the replica has caught up, which may need these blobs."""

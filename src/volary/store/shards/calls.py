@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from volary.client.transport import Request, Transport
 from volary.codec.layout import Layout
+from volary.codec.sparse import get_max_payload_size
 from volary.concurrency import Batcher
 from volary.identity.certificates import STORAGE_DNS_NAME
 from volary.identity.signatures import Verifier
@@ -29,9 +30,11 @@ STALL_SECONDS = 2.0
 CALL_TIMEOUT_SECONDS = 60.0
 """Ends a response that trickles."""
 
+_MAX_ANSWER_BYTES = 64 * 1024
 _PUSH_CONCURRENCY = 2
 """One connection sends while the other waits for its answer. With more, bundles would not form batches."""
 _MAX_PUSH_BYTES = 4 * 2**20
+_MAX_BUNDLE_OVERHEAD_BYTES = 16 * 1024
 
 
 def count_bundle_bytes(bundle: Bundle) -> int:
@@ -51,6 +54,9 @@ class StorageCalls:
         context.set_alpn_protocols([SLICE_PROTOCOL])
         self._urls = urls or {}
         self._layout = layout
+        self._max_bundle_size = get_max_payload_size(layout) + _MAX_BUNDLE_OVERHEAD_BYTES
+        self.max_push_size = 2 * _MAX_PUSH_BYTES + self._max_bundle_size
+        """Of a request to BUNDLES_PATH. Its batch ends with the bundle whose pieces exceed _MAX_PUSH_BYTES."""
         self._membership = membership
         self._verifier = verifier
         self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=lambda: verifier.chain_id)
@@ -63,13 +69,20 @@ class StorageCalls:
         await self._transport.aclose()
 
     async def call_node(
-        self, node_id: str, path: str, message: object, response_type: type[T], stall_timeout: float = STALL_SECONDS
+        self,
+        node_id: str,
+        path: str,
+        message: object,
+        response_type: type[T],
+        stall_timeout: float = STALL_SECONDS,
+        max_size: int = _MAX_ANSWER_BYTES,
     ) -> T:
-        """Raise UnavailableError for every failure."""
+        """Raise UnavailableError for every failure. `max_size` limits the response."""
         if (member := self._membership.storage_nodes.get(node_id)) is None:
             raise UnavailableError(f"{node_id} is not a storage node in the roster")
         url = self._urls.get(node_id) or str(member.url)
         request = Request("POST", path, append_object(bytearray(), message), server_fingerprints=member.fingerprints)
+        request.max_size = max_size
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                 body = await self._transport.send_request(url, request, stall_timeout)
@@ -113,7 +126,8 @@ class StorageCalls:
 
     async def read_bundles(self, node_id: str, masks: Sequence[tuple[str, int]]) -> list[Bundle]:
         """`masks` pairs update IDs with slices. Return what the node holds of them."""
-        response = await self.call_node(node_id, READS_PATH, masks, list[Bundle | None])
+        max_size = _MAX_ANSWER_BYTES + len(masks) * self._max_bundle_size
+        response = await self.call_node(node_id, READS_PATH, masks, list[Bundle | None], STALL_SECONDS, max_size)
         bundles = [bundle for bundle in response if bundle is not None]
         try:
             update_ids = set(map(self.verify_bundle, bundles))

@@ -19,6 +19,11 @@ from volary.store.ledger.membership import Membership
 from volary.store.shards.calls import STALL_SECONDS, StorageCalls
 from volary.store.shards.holdings import Holdings
 
+PAGE_SIZE = 8192
+
+_MAX_ENTRY_BYTES = 80
+_SECONDS_PER_ENTRY = 25e-6
+"""Delays the next poll, so that a node which invents updates takes a bounded share of the event loop."""
 _MIN_POLL_SECONDS = 0.08
 """Lets changes form batches on a fast network."""
 _RETRY_SECONDS = 0.5
@@ -38,12 +43,15 @@ class _Follower:
     is_gateway_stalled: bool = False
     is_disk_failing: bool = False
     has_unreadable_records: bool = False
+    is_partial: bool = False
     poll_time: float = -math.inf
     """When the last poll that has ended began."""
 
 
 class Inventories:
-    def __init__(self, membership: Membership, calls: StorageCalls, holdings: Holdings) -> None:
+    def __init__(self, membership: Membership, calls: StorageCalls, holdings: Holdings, version_count: int) -> None:
+        """A node holds the updates of at most `version_count` versions."""
+        self._version_count = version_count
         self._membership = membership
         self._calls = calls
         self._holdings = holdings
@@ -72,8 +80,8 @@ class Inventories:
 
     def select_incomplete_nodes(self) -> set[str]:
         """Return the nodes that may hold more than the holdings show, although they have answered."""
-        unreadable_ids = {key for key, follower in self._followers.items() if follower.has_unreadable_records}
-        return unreadable_ids | self._holdings.truncated_ids
+        node_ids = {key for key, item in self._followers.items() if item.has_unreadable_records or item.is_partial}
+        return node_ids | self._holdings.truncated_ids
 
     def is_overdue(self, node_id: str) -> bool:
         """Return whether the node's heartbeat is late. That shows a failure seconds before it is `unreachable`."""
@@ -136,7 +144,7 @@ class Inventories:
         while True:
             start_time, interval = time.monotonic(), _MIN_POLL_SECONDS
             try:
-                await self._poll_node(node_id, follower)
+                interval = max(interval, _SECONDS_PER_ENTRY * await self._poll_node(node_id, follower))
             except UnavailableError as error:
                 if follower.state != "unreachable":
                     logger.info("storage node is unreachable", extra={"node": node_id, "error": str(error)})
@@ -145,17 +153,22 @@ class Inventories:
             self._changed.notify_all()
             await asyncio.sleep(start_time + interval - time.monotonic())
 
-    async def _poll_node(self, node_id: str, follower: _Follower) -> None:
-        denied_fingerprints = self._membership.denied_fingerprints
-        query = InventoryQuery(follower.log_id, follower.cursor, follower.releases.copy(), denied_fingerprints)
-        changes = await self._calls.call_node(node_id, INVENTORY_PATH, query, InventoryChanges)
+    async def _poll_node(self, node_id: str, follower: _Follower) -> int:
+        """Return the number of changes."""
+        releases, denied_fingerprints = follower.releases[:PAGE_SIZE], self._membership.denied_fingerprints
+        query = InventoryQuery(follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE)
+        # A node of release 0.8.0 ignores `max_count`.
+        max_size = _MAX_ENTRY_BYTES * max(2 * PAGE_SIZE, len(self._membership.roster.members) * self._version_count)
+        changes = await self._calls.call_node(node_id, INVENTORY_PATH, query, InventoryChanges, STALL_SECONDS, max_size)
         del follower.releases[: len(query.releases)]
         if changes.log_id != follower.log_id:
             follower.releases.clear()
             self._holdings.remove_node(node_id)
         self._holdings.apply_changes(node_id, changes.masks, time.monotonic())
         follower.log_id, follower.cursor = changes.log_id, changes.cursor
-        follower.state = "disk_full" if changes.is_disk_full else "ready"
+        follower.is_partial = changes.is_partial
+        follower.state = "starting" if changes.is_partial else "disk_full" if changes.is_disk_full else "ready"
         follower.free_disk_bytes, follower.is_gateway_stalled = changes.free_disk_bytes, changes.is_gateway_stalled
         follower.is_disk_failing = changes.is_disk_failing
         follower.has_unreadable_records = changes.has_unreadable_records
+        return len(changes.masks)

@@ -15,13 +15,16 @@ from volary.concurrency import cancel_tasks, map_concurrently
 from volary.identity.roster import MAX_MEMBER_COUNT
 from volary.identity.signatures import Verifier
 from volary.protocol.errors import UnavailableError
-from volary.protocol.placement import COPY_COUNT, assign_slices
+from volary.protocol.placement import AGREEMENT_COUNT, COPY_COUNT, assign_slices
 from volary.protocol.storage import COPIES_PATH, COPY_TIMEOUT_SECONDS, MAX_BATCH_SIZE, Bundle, CopyOrder
 from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import encode_bundle_envelope, get_bundle_mask, get_full_mask, merge_bundles
 from volary.store.shards.calls import StorageCalls
 from volary.store.shards.holdings import Holdings
 from volary.store.shards.inventories import Inventories
+
+STALL_PENALTY_SECONDS = 60.0
+SLOW_READ_SECONDS = 2.0
 
 _COPY_STALL_SECONDS = 2 * COPY_TIMEOUT_SECONDS + 5
 """The node sends nothing while it waits for another order's source, and then for this one's."""
@@ -44,11 +47,12 @@ class StorageNodes:
         self.layout = layout
         self._membership = membership
         self.calls = StorageCalls(layout, membership, context, verifier)
-        max_update_count = MAX_MEMBER_COUNT * (retained_version_count + _UNCOMMITTED_VERSION_COUNT)
-        self.holdings = Holdings(get_full_mask(layout), max_update_count)
-        self.inventories = Inventories(membership, self.calls, self.holdings)
+        version_count = retained_version_count + _UNCOMMITTED_VERSION_COUNT
+        self.holdings = Holdings(get_full_mask(layout), MAX_MEMBER_COUNT * version_count)
+        self.inventories = Inventories(membership, self.calls, self.holdings, version_count)
         self._penalty_end_times: dict[str, float] = {}
         """By node whose read has failed. A node with a hung disk still answers its heartbeat."""
+        self._stall_end_times: dict[str, float] = {}
         self._repairs: dict[tuple[str, str], asyncio.Task[None]] = {}
 
     async def close(self) -> None:
@@ -73,6 +77,18 @@ class StorageNodes:
     def is_active(self) -> bool:
         """If not, the replicas copy the pending updates and compute the step alone."""
         return len(self.inventories.select_nodes("ready")) >= COPY_COUNT
+
+    @property
+    def can_compute_step(self) -> bool:
+        return self.is_active and len(self.inventories.select_nodes("ready") - self.stalled_ids) >= AGREEMENT_COUNT
+
+    @property
+    def stalled_ids(self) -> set[str]:
+        """These nodes have held up a recent step, and get no part of the next ones."""
+        return {node_id for node_id, end_time in self._stall_end_times.items() if time.monotonic() < end_time}
+
+    def record_step_stall(self, node_id: str) -> None:
+        self._stall_end_times[node_id] = time.monotonic() + STALL_PENALTY_SECONDS
 
     def assign_slices(self, excluded_ids: Collection[str] = (), min_copy_count: int = COPY_COUNT) -> Mapping[str, int]:
         node_ids = frozenset(self._membership.storage_nodes)
@@ -116,7 +132,7 @@ class StorageNodes:
 
     async def select_absent(self, update_ids: Collection[str]) -> set[str]:
         """Return the updates with a slice that is on no node, if each node has just stated all that it holds."""
-        if self.denied_ids:
+        if self.denied_ids or self.inventories.select_nodes("unreachable"):
             return set()
         if not self._membership.storage_nodes:
             return set(update_ids)
@@ -124,17 +140,24 @@ class StorageNodes:
             return set()
         return set(self.holdings.find_scarce_slices(update_ids, 1))
 
-    async def fetch_envelope(self, update_id: str) -> bytes | None:
-        """Assemble an update from its slices. Return None unless reachable nodes deliver all of them."""
+    async def fetch_envelope(self, update_id: str, is_quick: bool = False) -> bytes | None:
+        """Assemble an update from its slices. Return None unless reachable nodes deliver all of them.
+
+        With `is_quick`, each node has SLOW_READ_SECONDS, and one whose reads have failed or been slow is not asked.
+        """
         node_ids, missing_mask = self._shuffle_reachable(), self.holdings.full_mask
+        if is_quick:
+            node_ids = [key for key in node_ids if self._penalty_end_times.get(key, 0.0) <= time.monotonic()]
         bundles: list[Bundle] = []
 
         async def read_slices(source: tuple[str, int]) -> None:
-            node_id, mask = source
-            with contextlib.suppress(UnavailableError):
-                received = await self.calls.read_bundles(node_id, [(update_id, mask)])
+            (node_id, mask), start_time = source, time.monotonic()
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(SLOW_READ_SECONDS if is_quick else None):
+                    received = await self.calls.read_bundles(node_id, [(update_id, mask)])
                 bundles.extend(received)
-                if received and not mask & ~get_bundle_mask(self.layout, received[0]):
+                is_complete = received and not mask & ~get_bundle_mask(self.layout, received[0])
+                if is_complete and time.monotonic() - start_time <= SLOW_READ_SECONDS:
                     return
             node_ids.remove(node_id)
             self._record_read_failure(node_id)

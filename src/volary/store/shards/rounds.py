@@ -15,17 +15,19 @@ from volary.concurrency import Notifier, cancel_tasks
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import AGREEMENT_COUNT, create_mask, list_slices, select_covered
-from volary.protocol.storage import HOLD_SECONDS, OUTPUTS_PATH, STEPS_PATH, StepCall, StepProgress
+from volary.protocol.storage import HOLD_SECONDS, MAX_STEP_BYTES, OUTPUTS_PATH, STEPS_PATH, StepCall, StepProgress
+from volary.store.shards.calls import STALL_SECONDS
 from volary.store.shards.nodes import StorageNodes
 
 LAG_SECONDS = 10.0
-"""A slice without agreement gets one more worker each time this has passed since its first vote of the round."""
+"""A slice without agreement gets spare workers each time this has passed without a copy in progress for it."""
 MAX_LAG_SECONDS = 15.0
 """If every node computes such a slice already, the step fails after this long."""
 MAX_OPTIONAL_COPY_COUNT = 128
 """A third worker that lacks more updates starts only once its slice has lagged for half of LAG_SECONDS."""
 DELIVERY_SECONDS = 5.0
 """An output that has not arrived by then is also requested from another node."""
+_MAX_PROGRESS_BYTES = 4 * 2**20
 _KEEP_ALIVE_SECONDS = 2.0
 """A worker that waits for slower ones repeats its call, or its node would end the session and drop the outputs."""
 
@@ -54,7 +56,7 @@ class Rounds:
         self._outputs: dict[str, bytes] = {}
         """Of the current round, by hash."""
         self._lag_start_times: dict[int, float] = {}
-        """Of the current round, by slice: when it got its first vote, or its last spare worker."""
+        """Of the current round, by slice: when it began to wait for a computation, or got its last spare worker."""
         self._request_times: dict[str, dict[str, float]] = defaultdict(dict)
         """Of the current round: when an output was requested, by its hash and then by node."""
         self._fetches: list[asyncio.Task[None]] = []
@@ -65,13 +67,18 @@ class Rounds:
         self._copy_seconds: dict[str, float] = {}
         self._copying_parts: set[tuple[str, int]] = set()
         """The node and the slices of each worker that does not hold them yet."""
-        self._failed_ids: set[str] = set()
+        self._failed_ids = storage.stalled_ids
+        self._silent_since: dict[tuple[str, int], float] = {}
+        """By worker: the time of its first call since it last reported outputs."""
         self._workers: list[asyncio.Task[None]] = []
         self._changed = Notifier()
 
     async def aclose(self) -> None:
         copy_seconds = {node_id: seconds for node_id, seconds in self._copy_seconds.items() if seconds}
         logger.info("rounds ended", extra={"seconds": self._round_seconds, "copy_seconds": copy_seconds})
+        for (node_id, _), start_time in self._silent_since.items():
+            if time.monotonic() - start_time > LAG_SECONDS:
+                self._storage.record_step_stall(node_id)
         await cancel_tasks([*self._workers, *self._fetches])
 
     async def run_round(self, next_input: bytes) -> list[bytes]:
@@ -89,6 +96,7 @@ class Rounds:
             missing = {name: index for index, name in hashes.items() if name not in self._outputs}
             self._request_outputs(self._select_early_outputs() | missing)
             if len(hashes) < len(self._slices):
+                self._start_lag_timers()
                 self._start_spare_workers([index for index in self._lag_start_times if index not in hashes])
             elif not missing:
                 self._exclude_dissenters(hashes)
@@ -96,6 +104,12 @@ class Rounds:
                 return [self._outputs[hashes[index]] for index in self._slices]
             await self._changed.wait(HOLD_SECONDS)
         raise UnavailableError("the version was committed, or its seal has changed")
+
+    def _start_lag_timers(self) -> None:
+        """A slice without any vote lags too, unless a worker still copies its updates."""
+        copying_masks = (mask for node_id, mask in self._copying_parts if node_id not in self._failed_ids)
+        for index in list_slices(self._storage.holdings.full_mask & ~select_covered(copying_masks, 1)):
+            self._lag_start_times.setdefault(index, time.monotonic())
 
     def _find_agreed_hash(self, index: int) -> str | None:
         for name, count in Counter(self._votes[index].values()).most_common(1):
@@ -172,7 +186,9 @@ class Rounds:
             spare_ids = [node_id for node_id in node_ids if not self._masks[node_id] >> index & 1]
             lag_seconds = now - self._lag_start_times[index]
             if spare_ids and lag_seconds > LAG_SECONDS:
-                masks[min(spare_ids, key=lambda key: (self._masks[key] | masks[key]).bit_count())] |= 1 << index
+                spare_ids.sort(key=lambda key: (self._masks[key] | masks[key]).bit_count())
+                for node_id in spare_ids[: max(1, AGREEMENT_COUNT - len(self._votes[index]))]:
+                    masks[node_id] |= 1 << index
                 self._lag_start_times[index] = now
             elif not spare_ids and lag_seconds > MAX_LAG_SECONDS:
                 raise UnavailableError(f"no two storage nodes agreed about slice {index} within {MAX_LAG_SECONDS} s")
@@ -202,16 +218,22 @@ class Rounds:
                 if (input_count := len(self._inputs)) == answered_count and time.monotonic() < keep_alive_time:
                     await self._changed.wait(HOLD_SECONDS)
                     continue
+                self._silent_since.setdefault((node_id, mask), time.monotonic())
                 call = StepCall(mask, self._input_hashes.copy(), self._inputs[sent_count:])
-                progress = await self._storage.calls.call_node(node_id, STEPS_PATH, call, StepProgress)
+                progress = await self._storage.calls.call_node(
+                    node_id, STEPS_PATH, call, StepProgress, STALL_SECONDS, _MAX_PROGRESS_BYTES
+                )
                 if progress.input_count < input_count and sent_count == 0:
                     raise UnavailableError(f"it has {progress.input_count} inputs after it was sent {input_count}")
                 # A replica that is behind another does not send the inputs that the node has from that one.
                 sent_count = progress.input_count if progress.input_count >= input_count else 0
+                if progress.output_hashes:
+                    self._silent_since.pop((node_id, mask), None)
                 if progress.output_hashes and input_count == len(self._inputs):
                     answered_count, keep_alive_time = input_count, time.monotonic() + _KEEP_ALIVE_SECONDS
                     self._record_votes(node_id, mask, progress)
         except UnavailableError as error:
+            self._silent_since.pop((node_id, mask), None)
             self._exclude_node(node_id, str(error))
 
     def _record_votes(self, node_id: str, mask: int, progress: StepProgress) -> None:
@@ -240,7 +262,9 @@ class Rounds:
     async def _fetch_outputs(self, node_id: str, names: list[str]) -> None:
         """A node that fails loses its votes."""
         with contextlib.suppress(UnavailableError):
-            outputs = await self._storage.calls.call_node(node_id, OUTPUTS_PATH, names, list[bytes])
+            outputs = await self._storage.calls.call_node(
+                node_id, OUTPUTS_PATH, names, list[bytes], STALL_SECONDS, MAX_STEP_BYTES
+            )
             self._outputs.update((compute_hash(output), output) for output in outputs)
         if not self._outputs.keys() >= set(names):
             self._exclude_node(node_id, "it did not deliver the outputs that it had reported")
