@@ -7,6 +7,6 @@
 **Fix.** A trainer has one position in the queue, and its stated wait counts only back to its last turn at that node. A refusal returns the bytes, and a new update takes over an unused admission.
 Registering before the queue would have cost the replicas one more request for every retry under overload.
 
-**Result.** @ADMISSION@
+**Result.** The longest gap in the tester's script is 6 s.
 
 **Tests.** The first three of `tests/storage/test_limits.py`.

@@ -6,8 +6,8 @@
 |---|---|---|
 | One of five nodes is cut off from the replicas only | The whole 120 s | 6 s |
 | Writes hang at one of three nodes | The whole 120 s | 8 s |
-| One of three nodes has 128 kbit/s | The whole 150 s | @SLOW@ |
-| Ten nodes are paused | 121 s | @PAUSED@ |
+| One of three nodes has 128 kbit/s | The whole 150 s | 26 s, in a script of our own |
+| Ten nodes are paused | 121 s | 5 s |
 | A node's directory disappears | It stayed `ready` | `disk_failing` |
 
 **Cause.** A client stayed with the nodes for as long as one answered `rate_limited`, and tried silent ones in turn with growing timeouts. A gateway kept writing to a node whose copies the replicas never heard of.
@@ -18,7 +18,7 @@ The probe of a failed node touched no disk, and a node reported only its free sp
   While nodes are busy and versions commit, it is 45 s: the replicas have less capacity, so a plain deadline would move an overload to them.
 - The head says whether the replica finds three nodes ready. A client then skips the nodes at no cost, and returns with the first head that says so. A bypass for any other cause lasts at most 60 s.
 - A refused registration names the reported copies. After 3 s, the gateway writes the unreported slices to other nodes. That covers a node that lies too.
-- A gateway refuses new uploads unless three nodes are neither down nor slow.
+- A gateway refuses new uploads unless three nodes are neither down nor slow. A slow node is tried again after 15 s, doubling to 120 s.
 - A node writes and fsyncs a probe every second. After a failed write, or one that has run for 5 s, it refuses slices and reports `disk_failing`.
 
 **Costs.** A replica that cannot reach the nodes sends its own clients to the replicas. While a node is slow, each trainer can lose up to 12 s a minute.

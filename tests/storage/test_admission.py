@@ -87,6 +87,22 @@ async def test_the_trainer_that_has_waited_longest_is_admitted_first(monkeypatch
     assert admitted == [30, 5, 0]
 
 
+async def test_the_penalty_of_a_node_doubles_only_while_its_fault_recurs(monkeypatch):
+    clock, node_ids = SimpleNamespace(now=0.0), [f"bank{index}/storage" for index in range(3)]
+    monkeypatch.setattr(scatter, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    calls = SimpleNamespace(call_node=lambda *_: asyncio.sleep(0))
+    writer = scatter.Scatter(SLICED_LAYOUT, SimpleNamespace(storage_nodes=dict.fromkeys(node_ids)), calls)
+    penalties = []
+    for healthy_seconds in (0, 0, 0, 0, 0, 1000):
+        start_time = clock.now = clock.now + healthy_seconds
+        writer.suspend_unreported_nodes({node_ids[0]: 1}, {})
+        while writer.count_working_nodes() < 3:
+            clock.now += 1
+            await writer.probe_nodes()
+        penalties.append(clock.now - start_time)
+    assert penalties == [15, 30, 60, 120, 120, 15]
+
+
 async def test_a_queue_at_one_node_slows_the_uploads_and_its_distance_does_not(monkeypatch):
     clock, node_ids = SimpleNamespace(now=0.0), [f"bank{index}/storage" for index in range(3)]
     monkeypatch.setattr(scatter, "time", SimpleNamespace(monotonic=lambda: clock.now))

@@ -23,8 +23,9 @@ MIN_SLOW_SECONDS = 5.0
 """A replacement sends the slices again, and the step then copies them to their usual holder."""
 _SLOW_FACTOR = 3
 """A node is slow if it takes this many times as long as all but two, and at least MIN_SLOW_SECONDS."""
-_SLOW_PENALTY_SECONDS = 15.0
-_UNREPORTED_PENALTY_SECONDS = 30.0
+_MIN_PENALTY_SECONDS = 15.0
+_MAX_PENALTY_SECONDS = 120.0
+"""For a node that is slow or does not report its copies. A probe shows neither, so each repetition doubles it."""
 _MAX_BASE_SECONDS = 1.5
 _BASE_SAMPLE_COUNT = 1024
 
@@ -40,6 +41,8 @@ class Scatter:
         """By node that receives no slices for now: the earliest time of its next probe."""
         self._down_ids: set[str] = set()
         """Those of them that have failed, and are not merely slow."""
+        self._penalties: dict[str, tuple[float, float]] = {}
+        """By node: the duration and the end of its last penalty."""
         self._recent_seconds = deque[float](maxlen=_BASE_SAMPLE_COUNT)
 
     def count_working_nodes(self) -> int:
@@ -56,7 +59,7 @@ class Scatter:
             return []
         for node_id in node_ids:
             self._down_ids.add(node_id)
-            self._suspend_node(node_id, _UNREPORTED_PENALTY_SECONDS)
+            self._penalize_node(node_id)
         return node_ids
 
     async def probe_nodes(self) -> None:
@@ -111,7 +114,7 @@ class Scatter:
                 # While one node is replaced, each slice keeps two usual holders, and the step waits for no copy.
                 for node_id, _ in writes.values():
                     if self._probe_times.keys() <= self._down_ids or now - first_time >= 2 * MIN_SLOW_SECONDS:
-                        self._suspend_node(node_id, _SLOW_PENALTY_SECONDS)
+                        self._penalize_node(node_id)
                 slow_time = now + MIN_SLOW_SECONDS
             elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):
                 slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
@@ -131,6 +134,14 @@ class Scatter:
             if len(available_ids) >= COPY_COUNT:
                 return dict(assign_slices(get_slice_count(self._layout), node_ids, available_ids))
         raise UnavailableError(f"{len(available_ids)} storage nodes accept slices, {COPY_COUNT} must")
+
+    def _penalize_node(self, node_id: str) -> None:
+        seconds, end_time = self._penalties.get(node_id, (0.0, -math.inf))
+        if (now := time.monotonic()) >= end_time:
+            is_repeated = now - end_time < _MAX_PENALTY_SECONDS
+            seconds = min(2 * seconds, _MAX_PENALTY_SECONDS) if is_repeated else _MIN_PENALTY_SECONDS
+            self._penalties[node_id] = seconds, now + seconds
+            self._suspend_node(node_id, seconds)
 
     def _suspend_node(self, node_id: str, seconds: float) -> None:
         if node_id not in self._probe_times:

@@ -11,7 +11,7 @@ from aiohttp import web
 from volary.identity.certificates import Identity
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import Count, Hash, decode_object, encode_object
-from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role
 from volary.store.api.messages import (
@@ -188,7 +188,7 @@ class PeerApi:
         """For a replica that cannot reach the storage nodes."""
         update_id = parse_fields(request.match_info, UpdatePath).update_id
         if (envelope := await self.blobs.storage.fetch_envelope(update_id)) is None:
-            raise UnavailableError(f"the reachable storage nodes lack a slice of update {update_id}")
+            raise RefusalError(Reason.NOT_FOUND, f"the reachable storage nodes lack a slice of update {update_id}")
         return web.Response(body=envelope)
 
     async def _get_history(self, request: web.Request, caller: Identity) -> web.Response:
