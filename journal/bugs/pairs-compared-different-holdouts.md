@@ -7,7 +7,7 @@ version became the best.
 
 **Cause.** The best version's AUPRC is reused while the holdout's ID stays. That ID covered only the features and labels.
 
-**Fix.** It also covers the weight and the private tensors. When those change, the trainer scores the earlier versions again.
+**Fix.** It also covers the weight and the private tensors, and changes with the score function. The trainer then scores the earlier versions again, and the store keeps a report's own pair.
 
 **Cost.** While private tensors train, an evaluation scores up to four versions instead of one, and keeps them in files. Other state that a score function reads is still not seen.
 

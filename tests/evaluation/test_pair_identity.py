@@ -6,6 +6,7 @@ import torch
 from tests.evaluation.test_continuity import GOOD, Bank
 from volary.codec.layout import Layout
 from volary.evaluation.holdout import Holdout
+from volary.evaluation.pairing import pair_reports
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.trainer.pytorch import ModuleParameters, mark_private
 
@@ -17,6 +18,23 @@ def test_changed_weight_is_another_holdout(tmp_path):
     bank.holdout = Holdout(features, bank.holdout.labels, bank.compute_scores, legitimate_weight=10)
     report = bank.score_version(2, GOOD)
     assert report.holdout_id != first_report.holdout_id and report.earlier_auprcs == ((1, report.auprc),)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_changed_score_function_is_no_change_of_the_version(tmp_path, is_restarted):
+    bank, receipt = Bank(tmp_path / "bank", 0), EvaluationReceipt(1, (), 0)
+    first_report, bank.reporter._receipt = bank.score_version(1, GOOD), receipt
+    bank.score_version(2, GOOD)
+    bank.reporter.save_best_version()
+    bank.reporter.save_peak()
+    if is_restarted:
+        bank.restart()
+        bank.reporter._receipt = receipt
+    features = bank.holdout.matrix[:, :2], bank.holdout.matrix[:, 2:].astype(int)
+    bank.holdout = Holdout(features, bank.holdout.labels, lambda numeric, _: numeric[:, 1])
+    report = pair_reports({"a": bank.score_version(3, GOOD)}, {"a": first_report})["a"]
+    assert dict(report.earlier_auprcs)[1] == report.auprc == pytest.approx(report.peak_auprc)
+    assert report.auprc < first_report.auprc
 
 
 @pytest.mark.parametrize("private_weight", [0.0, 2.0])

@@ -102,6 +102,13 @@ def test_harm_to_f_trainers_does_not_stop_the_best_version():
     assert (status.best.version, status.alarms) == (20, ())
 
 
+def test_lucky_peak_of_a_tiny_holdout_does_not_complete_f_false_reports():
+    consortium = Consortium([400, 3] + [400] * 5)
+    for step, lucky_auprc in enumerate([0.2, 1.0, 0.6, 0.2, 0.2, 0.2, 0.2]):
+        status = consortium.evaluate_versions([1.0 if step < 2 else 0.0, lucky_auprc, *[0.5 + step / 20] * 5])
+    assert (status.best.version, status.alarms) == (7, ())
+
+
 def test_peak_of_an_undone_version_raises_no_alarm():
     consortium = Consortium([400] * 7)
     consortium.evaluate_versions(0.3, 3)

@@ -1,11 +1,15 @@
 import json
+from datetime import UTC, datetime
 
 import pytest
+from msgspec.structs import replace
 
+from tests.operations.test_participation import change_roster
 from tests.support.cluster import OBSERVER_ID
 from tests.support.evaluation import evaluate_next_version
 from volary.client.transport import Request
 from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.privacy import PrivacyPolicy
 
 pytestmark = pytest.mark.integration
 
@@ -27,6 +31,15 @@ def test_status_export_and_reset(cluster, run_volary):
     status = json.loads(run_volary("status observer.toml --json"))
     assert status["pinned_versions"] == [1]
     assert (status["evaluation"]["best"]["version"], status["evaluation"]["alarms"]) == (5, [])
+
+
+def test_best_version_from_before_a_privacy_policy_is_refused(cluster, run_volary):
+    cluster.call(evaluate_next_version(cluster, 0.63))
+    policy = PrivacyPolicy(start_time=datetime.now(UTC))
+    cluster.call(change_roster(cluster, lambda roster: replace(roster, privacy=policy)))
+    for command in ("export observer.toml best.safetensors --best", "rollback admin.toml --best"):
+        with pytest.raises(VolaryError, match="privacy policy, and version 1 was the best before it"):
+            run_volary(command)
 
 
 def test_status_shows_no_auprc_from_few_frauds(cluster, run_volary):

@@ -53,6 +53,11 @@ async def fetch_best_version(client: StoreClient) -> int:
     """A quorum confirms the version. One replica's status only explains why there is none."""
     if (version := (await client.get_state()).best_version) is None:
         raise VolaryError(f"no best version: {_explain_absence(await client.get_status())}")
+    if (await client.get_roster())[0].privacy:
+        raise VolaryError(
+            f"no best version: trainers evaluate nothing under the roster's privacy policy, and version {version} was"
+            " the best before it; name a version instead"
+        )
     return version
 
 

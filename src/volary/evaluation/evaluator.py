@@ -74,7 +74,7 @@ class Evaluator:
         self._probe: HoldoutProbe | None = None
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
         self._scores: HoldoutScores | None = None
-        self._scored_hash = 0
+        self._scored_hash = self._function_change_count = 0
         self._suspended: tuple[ModelVersion, Resumable[EvaluationReport]] | None = None
 
     def evaluate_version(
@@ -99,6 +99,8 @@ class Evaluator:
         suspended, self._suspended = self._suspended, None
         if self._scores is None or self._scores.holdout is not holdout or self._scored_hash != self.private_hash:
             self._scored_hash = self.private_hash
+            if self._scores is not None and self._scores.holdout.score_function != holdout.score_function:
+                self._function_change_count += 1
             scorer = VersionScorer(self._load_version, holdout, is_timed=is_time_exhausted is not None)
             self._scores, suspended = HoldoutScores(holdout, scorer, self._rng), None
         if suspended is None or suspended[0] is not model:
@@ -119,7 +121,7 @@ class Evaluator:
     def _compute_report(
         self, scores: HoldoutScores, model: ModelVersion, receipt: EvaluationReceipt | None
     ) -> Resumable[EvaluationReport]:
-        holdout, holdout_id = scores.holdout, scores.holdout.id ^ self.private_hash
+        holdout, holdout_id = scores.holdout, scores.holdout.id ^ self.private_hash ^ self._function_change_count
         earlier_versions = self.compared.select_versions(holdout_id, model.version, receipt)
         for item in self.compared.list_unscored_models(earlier_versions):
             yield from scores.compute_scores([item])

@@ -68,7 +68,7 @@ class Holdout:
         self.id = int.from_bytes(blake3(content).digest(_ID_BYTE_COUNT))
         self._max_values: Matrix = self.matrix.max(axis=0, initial=-math.inf)
         """By column. NaN if a value is missing."""
-        self._score = score
+        self.score_function = score
         self._formats = [(array.dtype, array.shape[1:]) for array in arrays]
         self._boundaries = np.cumsum(widths)[:-1]
 
@@ -95,7 +95,7 @@ class Holdout:
             return self._score_batch(np.concatenate([matrix, padding]))[: len(matrix)]
         row_count, blocks = len(matrix), zip(np.hsplit(matrix, self._boundaries), self._formats, strict=True)
         arrays = [cast_features(block, dtype).reshape(row_count, *shape) for block, (dtype, shape) in blocks]
-        scores: Matrix = convert_to_scores(np.asarray(self._score(*arrays), np.float64), row_count)
+        scores: Matrix = convert_to_scores(np.asarray(self.score_function(*arrays), np.float64), row_count)
         return scores
 
 

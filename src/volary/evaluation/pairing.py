@@ -14,10 +14,11 @@ from volary.protocol.evaluation import EvaluationReport
 def pair_reports(
     reports: Mapping[str, EvaluationReport], best_reports: Mapping[str, EvaluationReport]
 ) -> dict[str, EvaluationReport]:
-    """Both arguments are by trainer."""
+    """Both arguments are by trainer. A report's own pair stays, since the score function may have changed."""
     paired = dict(reports)
     for trainer, report in reports.items():
-        if (earlier := best_reports.get(trainer)) is not None and earlier.holdout_id == report.holdout_id:
+        earlier = best_reports.get(trainer)
+        if earlier and earlier.holdout_id == report.holdout_id and earlier.version not in dict(report.earlier_auprcs):
             paired[trainer] = replace(report, earlier_auprcs=((earlier.version, earlier.auprc),))
     return paired
 

@@ -24,5 +24,6 @@ def update_peak(peak: Peak, receipt: EvaluationReceipt, holdout_id: int, best_au
     start = Peak(best_auprc, best_auprc, receipt.best_version or 0, holdout_id, receipt.reset_version)
     if start.reset_version > peak.reset_version or start.best_version < peak.best_version:
         return start
-    auprc = peak.auprc if holdout_id == peak.holdout_id else best_auprc + peak.auprc - peak.best_auprc
+    is_measured_again = holdout_id != peak.holdout_id or start.best_version == peak.best_version
+    auprc = peak.auprc + (best_auprc - peak.best_auprc) if is_measured_again else peak.auprc
     return replace(start, auprc=min(max(auprc, best_auprc), 1.0), reset_version=peak.reset_version)

@@ -52,6 +52,8 @@ _DRIFT_RATE = 1 / 8
 _LOCAL_FLUCTUATION = 0.018
 _LOCAL_SAMPLING_FLUCTUATION = 0.37
 """Divided by the square root of a fraud count. The sum of both is the scale of an honest fall from a trainer's peak."""
+_MIN_PEAK_FRAUD_COUNT = 10
+"""With fewer, one lucky rank under one of many best versions makes a peak that no later version reaches."""
 _MARGIN_ERROR_COUNT = 2
 _PROBATION_COUNT = 8
 """A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
@@ -172,9 +174,13 @@ def _measure_change(
     has_mean_fallen = mean.compute_winsorized_bound(1) < -drift and (
         _has_mean_fallen(inlier_mean, drift) or _has_mean_fallen(mean, drift) or _has_minority_fallen(mean, drift)
     )
-    fall_count = sum(has_local_fall(report, max(auprc, report.peak_auprc or 0), len(pairs)) for report, auprc in pairs)
+    fall_count = sum(has_local_fall(pair[0], _select_peak(*pair), len(pairs)) for pair in pairs)
     is_gain = value > 0 and max(inlier_mean.value, confirmed) > 0
     return _Change(value, confirmed, is_gain, has_mean_fallen, fall_count > max_byzantine_count)
+
+
+def _select_peak(report: EvaluationReport, best_auprc: float) -> float:
+    return max(best_auprc, report.peak_auprc or 0.0) if report.fraud_count >= _MIN_PEAK_FRAUD_COUNT else best_auprc
 
 
 def _compute_min_fall(change: RobustMean) -> float:

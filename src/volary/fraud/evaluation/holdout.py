@@ -1,6 +1,7 @@
 """Presents encoded records to the SDK as a holdout."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,17 @@ from volary.fraud.input.sampling import Sample
 _BATCH_ROW_COUNT = 32_768
 
 
+@dataclass(frozen=True)
+class _ArrayScorer:
+    """Equal for the same model, so that a refresh which leaves the holdout unchanged keeps its figures."""
+
+    compute_scores: Callable[[Dataset], FloatArray]
+
+    def __call__(self, numeric: FloatArray, categorical: NDArray[np.uint32]) -> FloatArray:
+        labels, patterns = np.zeros(len(numeric), np.bool_), np.full(len(numeric), NO_PATTERN, np.int16)
+        return self.compute_scores(Dataset(numeric, categorical, labels, patterns))
+
+
 def describe_holdout(
     sample: Sample, compute_scores: Callable[[Dataset], FloatArray]
 ) -> tuple[tuple[NDArray[Any], ...], NDArray[np.bool_], ScoreFunction, float]:
@@ -22,11 +34,7 @@ def describe_holdout(
     fraud_count = int(records.labels.sum())
     fraud_share = max(1, fraud_count) / max(1, sample.holdout_fraud_count)
     legitimate_share = max(1, len(records) - fraud_count) / max(1, sample.holdout_legitimate_count)
-
-    def score_arrays(numeric: FloatArray, categorical: NDArray[np.uint32]) -> FloatArray:
-        labels, patterns = np.zeros(len(numeric), np.bool_), np.full(len(numeric), NO_PATTERN, np.int16)
-        return compute_scores(Dataset(numeric, categorical, labels, patterns))
-
+    score_arrays = _ArrayScorer(compute_scores)
     return (records.numeric, records.categorical), records.labels, score_arrays, fraud_share / legitimate_share
 
 
