@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import Cluster, wait_until
 from tests.support.retention import ModelCluster, create_retention
 from volary.client.download import download_version
 from volary.files import TEMPORARY_SUFFIX
@@ -274,3 +274,16 @@ def test_ballast_is_released_only_by_a_start_on_a_full_volume(tmp_path, monkeypa
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
     Ballast(path).allocate_space(BALLAST_BYTES)
     assert not path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retained-updates-fill-the-disk.md")
+async def test_committed_updates_do_not_keep_a_full_replica_from_accepting_new_ones(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(3)
+        replica = cluster.replicas[0]
+        payloads = replica.blobs.directory.payloads
+        update_count, min_free_bytes = len(payloads.list_locations()), replica.config.min_free_disk_bytes
+        free_bytes = min_free_bytes + update_count - 1
+        monkeypatch.setattr(BlobDirectory, "get_free_bytes", lambda _: free_bytes - len(payloads.list_locations()))
+        await replica.collector.collect_payloads()
+        assert not replica.blobs.directory.is_full()
