@@ -56,6 +56,7 @@ async def test_a_node_that_cannot_write_is_not_ready_until_it_can(tmp_path, monk
         cluster.callback(is_repaired.set)
         log = cluster.nodes[0].log
         with monkeypatch.context() as patch:
+            patch.setattr(disk, "FAILURE_SECONDS", 3600.0)
             if fault == "deleted_directory":
                 log.directory.rename(tmp_path / "unmounted")
             else:

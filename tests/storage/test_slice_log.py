@@ -122,6 +122,16 @@ async def test_deletion_needs_a_majority_of_releases_after_the_last_write(tmp_pa
     assert await log.read_bundles([(UPDATE_ID, 0b1111)]) == [None]
 
 
+async def test_a_successful_probe_does_not_hide_a_failed_write(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.storage.disk.FAILURE_SECONDS", 3600.0)
+    log = await create_log(tmp_path)
+    (tmp_path / "1.log").mkdir()
+    with pytest.raises(RefusalError):
+        await log.store_bundles([(UPDATE_ID, BUNDLE)])
+    await log.disk.probe_disk()
+    assert log.disk.is_failing
+
+
 async def test_a_full_disk_refuses_slices(tmp_path):
     log = SliceLog(tmp_path, SLICED_LAYOUT, min_free_bytes=2**60)
     with pytest.raises(RefusalError) as error:

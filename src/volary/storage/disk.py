@@ -1,6 +1,7 @@
 """Whether this node's volume accepts writes. A node whose writes fail or hang must count as down for new slices."""
 
 import asyncio
+import math
 import os
 import shutil
 import time
@@ -9,6 +10,8 @@ from pathlib import Path
 
 MAX_WRITE_SECONDS = 5.0
 PROBE_INTERVAL = 1.0
+FAILURE_SECONDS = 5.0
+"""How long a failed write counts. A probe may succeed where slices fail, as on a volume without free inodes."""
 
 _PROBE_FILE_NAME = "probe"
 
@@ -18,7 +21,7 @@ class DiskMonitor:
         self._directory = directory
         self._min_free_bytes = min_free_bytes
         self.free_bytes = shutil.disk_usage(directory).free
-        self._has_write_failed = False
+        self._failure_time = -math.inf
         self._start_times: list[float] = []
         """Of the running writes, oldest first."""
 
@@ -28,9 +31,9 @@ class DiskMonitor:
 
     @property
     def is_failing(self) -> bool:
-        """The last write has failed, or one has been running for MAX_WRITE_SECONDS."""
+        """A recent write has failed, or one has been running for MAX_WRITE_SECONDS."""
         is_stalled = bool(self._start_times) and time.monotonic() - self._start_times[0] > MAX_WRITE_SECONDS
-        return self._has_write_failed or is_stalled
+        return is_stalled or time.monotonic() - self._failure_time < FAILURE_SECONDS
 
     @property
     def is_writable(self) -> bool:
@@ -41,9 +44,8 @@ class DiskMonitor:
         self._start_times.append(start_time := time.monotonic())
         try:
             await asyncio.to_thread(write)
-            self._has_write_failed = False
         except OSError:
-            self._has_write_failed = True
+            self._failure_time = time.monotonic()
             raise
         finally:
             self._start_times.remove(start_time)

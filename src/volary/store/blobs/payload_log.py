@@ -178,7 +178,7 @@ class PayloadLog:
         """After a truncation, the length in the last header would make a scan skip the next record."""
         with self._index_lock:
             is_readable = all(self._locations[name].segment != segment for name in self._unreadable_ids)
-        with contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(OSError):
             return is_readable and self._get_path(segment).stat().st_size == self._active_size
         return False
 
