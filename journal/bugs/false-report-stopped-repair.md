@@ -10,4 +10,6 @@ Fetching every update with under three copies would have pulled whole buffers th
 
 **Costs.** While copies are missing, one search a second at each peer, until all have answered.
 
+**Result.** The update is merged. The tester's faulty node wraps a method that gained an argument, so an adapted copy ran.
+
 **Test.** `test_a_false_report_does_not_keep_a_wiped_replica_from_fetching_an_update`.
