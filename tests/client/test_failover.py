@@ -1,6 +1,7 @@
 """Which errors end a call, without a network."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -210,3 +211,67 @@ async def test_final_refusal_of_a_second_replica_does_not_end_a_transfer(short_t
         return await transfer_bytes(url, 2**16)
 
     assert await replicas.call_any(attempt, timeout=30) == first_url
+
+
+@pytest.mark.parametrize("reason", [Reason.BAD_REQUEST, Reason.TOO_STALE, Reason.NOT_FOUND])
+async def test_refusal_of_one_replica_is_not_final_while_the_others_fail(reason):
+    replicas, errors = ReplicaSet(URLS), [RefusalError(Reason.UNAVAILABLE, "no quorum")] * 4
+    faulty_url = replicas.rank_endpoints()[0].url
+
+    async def attempt(url, stall_timeout):
+        if url == faulty_url or errors:
+            raise RefusalError(reason, "a lie") if url == faulty_url else errors.pop()
+        return "served"
+
+    assert await replicas.call_any(attempt, timeout=3600) == "served"
+
+
+@pytest.mark.parametrize("false_reason", [Reason.BAD_REQUEST, Reason.NOT_FOUND, Reason.SEQUENCE_MISMATCH])
+async def test_call_raises_the_refusal_that_two_replicas_give(false_reason):
+    replicas = ReplicaSet(URLS)
+    faulty_url = replicas.rank_endpoints()[0].url
+
+    async def attempt(url, stall_timeout):
+        raise RefusalError(false_reason, "", 99) if url == faulty_url else RefusalError(Reason.SEQUENCE_MISMATCH, "", 5)
+
+    with pytest.raises(RefusalError) as raised:
+        await replicas.call_any(attempt, timeout=3600)
+    assert (raised.value.reason, raised.value.expected) == (Reason.SEQUENCE_MISMATCH, 5)
+
+
+@pytest.mark.parametrize("size_per_step", [1, 2**10])
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_endless_answer_does_not_prevent_the_retry_of_failed_replicas(
+    short_trials, monkeypatch, size_per_step, is_refused
+):
+    monkeypatch.setattr(race, "RETRY_SECONDS", 0.01)
+    monkeypatch.setattr(race, "_MIN_BYTES_PER_SECOND", 2**30 if is_refused else 1600)
+    replicas, failed_urls = ReplicaSet(URLS, leaves_busy_urls=True), set()
+    faulty_url = replicas.rank_endpoints()[0].url
+
+    async def attempt(url, stall_timeout):
+        while url == faulty_url:
+            current_meter.get().finished_size += size_per_step
+            await asyncio.sleep(0.005)
+        if url not in failed_urls:
+            failed_urls.add(url)
+            raise RefusalError(Reason.UNAVAILABLE, "no quorum")
+        if is_refused:
+            raise RefusalError(Reason.TOO_STALE, "true")
+        return "served"
+
+    with pytest.raises(RefusalError, match="too_stale") if is_refused else contextlib.nullcontext():
+        assert await asyncio.wait_for(replicas.call_any(attempt, timeout=3600), 60) == "served"
+
+
+@pytest.mark.parametrize("error", [HandshakeRefusedError("closed"), RefusalError(Reason.RATE_LIMITED, "queued")])
+async def test_call_does_not_fail_while_a_url_is_untried(error):
+    replicas = ReplicaSet(URLS, leaves_busy_urls=True)
+    running_url = replicas.rank_endpoints()[-1].url
+
+    async def attempt(url, stall_timeout):
+        if url != running_url:
+            raise error
+        return url
+
+    assert await replicas.call_any(attempt, timeout=0.01) == running_url

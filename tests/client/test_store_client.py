@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import functools
 import shutil
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -14,13 +15,13 @@ from tests.support.trainers import SINGLE_UPDATE
 from volary.client import failover, race, upload_path
 from volary.client.heads import ForkError
 from volary.client.replica_list import ReplicaList
-from volary.client.saved_roster import TrustedRoster
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request
 from volary.codec.snapshot import compress_chunk
 from volary.concurrency import cancel_tasks
 from volary.configuration import ClientConfig
 from volary.identity.roster import compute_roster_hash
+from volary.identity.roster_descent import TrustedRoster
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_server_context
 from volary.protocol.blobs import BlobKind
@@ -85,6 +86,17 @@ def forge_head(cluster, real, signer_id, version, parent, request):
     statement = HeadStatement(0, version, compute_hash(manifest), nonce=request.query["nonce"])
     signed = Signer(cluster.consortium.credentials[signer_id]).sign(statement)
     return msgspec.json.encode(msgspec.structs.replace(real.response, head=signed, manifest=manifest))
+
+
+async def create_roster_bodies(cluster, reader, signed):
+    """Return the answers with which the only replica proves that `signed` is the current roster."""
+    state = msgspec.structs.replace(await reader.get_state(), roster_hash=compute_roster_hash(signed))
+    signer = Signer(cluster.consortium.credentials[cluster.replica_ids[0]])
+
+    def sign_state(request):
+        return msgspec.json.encode(signer.sign(msgspec.structs.replace(state, nonce=request.query["nonce"])))
+
+    return {"/v1/state": sign_state, f"/v1/blobs/chain/{state.roster_hash}": encode_object(signed)}
 
 
 def test_clients_spread_over_replicas():
@@ -229,7 +241,7 @@ async def test_invalid_head_is_never_returned(cluster, role, version, error_type
     signer_id = {"trainer": cluster.trainer_ids[0], "replica": cluster.replica_ids[0]}[role]
     bodies = {
         "/v1/head": functools.partial(forge_head, cluster, real, signer_id, version, "1" * 64),
-        "/v1/roster": msgspec.json.encode((await reader.get_roster())[1]),
+        **await create_roster_bodies(cluster, reader, (await reader.get_roster())[1]),
     }
     async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (url, paths):
         client = await connect_in_order(cluster, [url], timeout=0, witness=reader.witness)
@@ -262,10 +274,16 @@ async def test_client_follows_replica_changes(cluster):
     signer = Signer(cluster.consortium.credentials[cluster.admin_id])
     replica = cluster.consortium.roster.members[cluster.replica_ids[0]]
 
+    reader, transport = await cluster.connect(cluster.admin_id), client._transport
+
     async def announce_replica(number, url, fingerprints=replica.fingerprints):
         members = cluster.consortium.roster.members | {cluster.replica_ids[0]: Member(Role.REPLICA, fingerprints, url)}
         signed = signer.sign(msgspec.structs.replace(cluster.consortium.roster, number=number, members=members))
-        await client.follow_roster(compute_roster_hash(signed), lambda *_: asyncio.sleep(0, encode_object(signed)))
+        bodies = await create_roster_bodies(cluster, reader, signed)
+        async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (server_url, _):
+            client._transport = SimpleNamespace(send_request=lambda _, *rest: transport.send_request(server_url, *rest))
+            await client.follow_roster(compute_roster_hash(signed))
+            client._transport = transport
 
     await announce_replica(1, first.url)
     await announce_replica(3, second.url)
@@ -274,7 +292,7 @@ async def test_client_follows_replica_changes(cluster):
     assert (client.replicas.urls, first.connection_count, second.connection_count) == ((second.url,), 0, 1)
     await announce_replica(4, second.url, ("0" * 64,))
     await cluster.commit_versions()
-    with pytest.raises(UnavailableError, match="valid signatures of 0 "):
+    with pytest.raises(UnavailableError, match="has roster 0, expected at least 4"):
         client.timeout = 0
         await client.poll_head()
 

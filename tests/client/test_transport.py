@@ -8,8 +8,10 @@ import psutil
 import pytest
 
 from tests.support.cluster import Cluster
+from volary.client import transport as transport_module
 from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.client.transport import Request, StallError, Transport
+from volary.concurrency import cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context, create_server_context
 from volary.protocol.errors import UnavailableError
@@ -139,3 +141,35 @@ async def test_lookup_that_outlasts_a_request_is_shared_and_serves_the_next(tmp_
         may_answer.set()
         assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
     assert hosts == ["replica.invalid"]
+
+
+@pytest.mark.parametrize("fault", ["interim responses", "flood of interim responses", "trickled body"])
+async def test_endless_response_ends_at_its_deadline(tmp_path, monkeypatch, fault):
+    """Only the flood has the real deadline: it stops counting as progress."""
+    if not fault.startswith("flood"):
+        monkeypatch.setattr(transport_module, "MAX_IDLE_SECONDS", 0.1)
+    handlers = []
+
+    async def answer_forever(reader, writer):
+        handlers.append(asyncio.current_task())
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            await reader.read(4096)
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n" * (fault == "trickled body"))
+            while True:
+                interim = b"HTTP/1.1 100 Continue\r\n\r\n" * (100 if fault.startswith("flood") else 1)
+                writer.write(b"x" if fault == "trickled body" else interim)
+                await writer.drain()
+                await asyncio.sleep(0.02)
+
+    cluster = Cluster(tmp_path)
+    context = create_server_context(cluster.configs[0].credentials)
+    transport = Transport(create_client_context(cluster.consortium.credentials[cluster.admin_id]), REPLICA_DNS_NAME)
+    async with await asyncio.start_server(answer_forever, "127.0.0.1", 0, ssl=context) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        try:
+            with pytest.raises(StallError):
+                await asyncio.wait_for(transport.send_request(url, Request("GET", "/"), 0.3), 10)
+        finally:
+            await transport.aclose()
+            await cancel_tasks(handlers)
+            await cluster.aclose()

@@ -55,9 +55,13 @@ def create_fixed_client(records=(), trainers=(), **status_fields):
         return msgspec.json.encode(create_document(status, None, chain, TrainerList(10.0, 1, list(trainers))))
 
     async def get_state():
-        return SimpleNamespace(evaluation=status.evaluation)
+        return SimpleNamespace(evaluation=status.evaluation, pins=status.pinned_versions)
 
-    return SimpleNamespace(get_dashboard=get_dashboard, get_state=get_state)
+    async def get_verification_reports():
+        raise UnavailableError("no quorum certifies the reports")
+
+    methods = {item.__name__: item for item in (get_dashboard, get_state, get_verification_reports)}
+    return SimpleNamespace(replicas=SimpleNamespace(urls=()), **methods)
 
 
 async def test_stall_names_the_silent_trainers_and_rates_fall(tmp_path, open_dashboard, monkeypatch):

@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from msgspec.structs import replace
 
 from tests.fraud.test_adaptation import SCHEMA, generate_columns, write_records
 from tests.support.restore import create_backup, lose_disks, restore_store
@@ -81,12 +80,12 @@ def test_inverted_or_misaligned_labels_leave_the_deployed_model_unchanged(cluste
 
 @pytest.mark.parametrize("clean_status_count", [0, 1])
 def test_nothing_is_promoted_under_an_alarm(follow_once, monkeypatch, clean_status_count):
-    get_status, mismatches = StoreClient.get_status, iter([{}] * clean_status_count)
+    mismatches = iter([{}] * clean_status_count)
 
-    async def get_alarmed_status(client):
-        return replace(await get_status(client), mismatched_versions=next(mismatches, {"auditor": ((2, 2),)}))
+    async def fetch_mismatches(client):
+        return next(mismatches, {"auditor": ((2, 2),)})
 
-    monkeypatch.setattr(StoreClient, "get_status", get_alarmed_status)
+    monkeypatch.setattr("volary.operations.following.fetch_mismatches", fetch_mismatches)
     assert follow_once() == "alarm" and not Path("deployed").exists()
 
 

@@ -12,10 +12,11 @@ from msgspec.structs import replace
 
 from tests.support.trainers import change_roster
 from volary import InputError, Scorer, VolaryError
-from volary.client.saved_roster import TrustedRoster, write_trusted_roster
+from volary.client.saved_roster import write_trusted_roster
 from volary.codec.snapshot import describe_snapshot
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.identity.roster_descent import TrustedRoster
 from volary.model_origin import describe_origin, read_model_file
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.quorum import Quorum
@@ -104,9 +105,15 @@ def test_verify_accepts_only_what_the_replicas_certified(cluster, exported, run_
 
 @pytest.mark.parametrize(
     ("number_offset", "is_admin_listed", "is_quorum_equal", "is_accepted"),
-    [(1, True, True, True), (1, True, False, False), (-1, True, False, True), (-1, False, False, False)],
+    [
+        (1, True, True, True),
+        (1, True, False, False),
+        (-1, True, True, True),
+        (-1, True, False, False),
+        (-1, False, False, False),
+    ],
 )
-def test_verify_needs_the_quorum_of_the_saved_roster_or_of_a_later_one(
+def test_verify_needs_the_quorum_of_the_saved_roster(
     cluster, run_volary, number_offset, is_admin_listed, is_quorum_equal, is_accepted
 ):
     """Without an equal quorum, the file's only signer is one of three replicas, like the founder of a grown store."""
@@ -126,7 +133,9 @@ def test_verify_needs_the_quorum_of_the_saved_roster_or_of_a_later_one(
     for name in ("authority.crt", "member.crt"):
         shutil.copy(credentials.authority_certificate, Path("own", name))
     command = "verify model.safetensors --authority own/authority.crt"
-    assert "No saved roster" in run_volary(command)
+    write_trusted_roster(Path("own/member-other.roster"), saved)
+    with pytest.raises(VolaryError, match=r"no NAME\.roster is saved"):
+        run_volary(command)
     write_trusted_roster(Path("own/member.roster"), saved)
     if is_accepted:
         assert "No saved roster" not in run_volary(command)

@@ -85,7 +85,11 @@ async def test_outdated_head_fails_a_first_read_and_a_later_poll(cluster, advers
     await cluster.commit_versions()
     adversary.replace_method("publisher.wait_for_head", return_value(outdated))
     if replays_certificate:
-        adversary.replace_method("certifier.certify", return_value(certificate))
+        certify = adversary.replica.certifier.certify
+        adversary.replace_method(
+            "certifier.certify",
+            lambda item, *_: asyncio.sleep(0, certificate) if isinstance(item, HeadStatement) else certify(item),
+        )
     monkeypatch.setattr(store_client, "FRESHNESS_INTERVAL_SECONDS", 0)
     error_type, message = (IntegrityError, "nonce") if replays_certificate else (UnavailableError, TOO_FEW_SIGNATURES)
     for client, after in ((await connect_to_adversary(cluster, cluster.admin_id), -1), (reader, 1)):

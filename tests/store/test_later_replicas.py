@@ -117,6 +117,22 @@ async def test_announced_roster_of_an_unknown_admin_is_adopted_only_after_its_pa
     assert membership.roster.number == (3 if is_admin_listed else 1)
 
 
+@pytest.mark.parametrize("signer_id", ["former/admin", "consortium/admin"])
+async def test_listed_url_cannot_present_a_roster_that_does_not_descend_from_the_own_one(cluster, signer_id):
+    replica, directory, credentials = cluster.replicas[0], cluster.consortium.directory, cluster.consortium.credentials
+    spec = MemberSpec("former/admin", Role.ADMIN)
+    credentials[spec.member_id], member = provision_member(directory, load_authority(directory), spec)
+    await change_roster(cluster, lambda roster: add_members(roster, {spec.member_id: member}))
+    fork = replace(replica.membership.roster, number=3, parent=replica.membership.hash)
+    await change_roster(cluster, lambda roster: revoke_members(roster, [spec.member_id]))
+    membership = Membership(cluster.directory / "own", decode_object(replica.membership.data, Signed), replica.verifier)
+    peers = Peers(replica.member_id, membership, create_client_context(credentials[signer_id]), "")
+    peers._request = AsyncMock(return_value=encode_object(Signer(credentials[signer_id]).sign(fork)))
+    await peers.discover_roster(["https://seed.example:7443"], replica.verifier)
+    await peers.close()
+    assert peers._request.called and membership.data == replica.membership.data
+
+
 async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path):
     async with EtcdCluster(tmp_path, 1) as cluster:
         (replica,) = cluster

@@ -12,7 +12,7 @@ from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.roster import Signed
 from volary.protocol.verification import MAX_RANGE_COUNT, VERIFIER_ROLES, VerificationReport
-from volary.protocol.version_ranges import collect_ranges, subtract_ranges
+from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 from volary.retry import Backoff
 
 
@@ -35,13 +35,12 @@ def authenticate_reports(verifier: Verifier, signed_reports: Mapping[str, Signed
 
 
 async def drop_lost_history(
-    client: StoreClient, report: VerificationReport, polled: VerifiedHead
+    client: StoreClient, report: VerificationReport, polled: VerifiedHead, lost_versions: VersionRanges
 ) -> VerificationReport:
     """Return `report`, or what remains of it if the store has declared its head lost.
 
     Its confirmations can no longer be tied to the chain. Its alarms for versions that were not lost remain.
     """
-    lost_versions = polled.response.lost_versions
     if subtract_ranges([(report.head_version, report.head_version)], lost_versions):
         return report
     if report.head_version <= polled.head.version:
@@ -58,10 +57,11 @@ async def publish_results(client: StoreClient, signer: Signer, results: Mapping[
     mismatched = collect_ranges(version for version, result in results.items() if not result.is_equal)
     backoff = Backoff(client.timeout)
     while True:
-        reports = authenticate_reports(client.verifier, (await client.get_verification_reports()).reports)
+        response = await client.get_verification_reports()
+        reports = authenticate_reports(client.verifier, response.reports)
         previous = reports.get(signer.identity.member_id) or VerificationReport(0, 0, "", (), ())
         polled = await client.poll_head(previous.head_version)
-        head, previous = polled.head, await drop_lost_history(client, previous, polled)
+        head, previous = polled.head, await drop_lost_history(client, previous, polled, response.lost_versions)
         hashes = [(version, result.manifest_hash) for version, result in results.items()]
         hashes += [(previous.head_version, previous.head_hash)] if previous.number else []
         await _check_one_chain(client, [*hashes, (head.version, head.hash)])

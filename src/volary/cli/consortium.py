@@ -379,8 +379,8 @@ def _enroll_applicants(
     raise_descriptor_limit()  # Each bank's directory is locked.
     with report_system_errors(), lock_directories(path.parent for path in requests):
         issuance = Issuance(credentials, requests, grant)
-        roster, chain_id = _apply_edit(config, timeout, functools.partial(edit, issuance))
-        config_paths = issuance.write_files(roster, chain_id)
+        roster, chain_id, roster_hash = _apply_edit(config, timeout, functools.partial(edit, issuance))
+        config_paths = issuance.write_files(roster, chain_id, roster_hash)
     for member_id, applicant in issuance.applicants.items():
         paths = f"{applicant.get_path('.crt')}, {config_paths[member_id]}"
         typer.echo(f"{member_id} ({roster.members[member_id].role}): {paths}")
@@ -390,19 +390,21 @@ def _enroll_applicants(
 
 def _apply_edit(
     config: Path, timeout: float, edit: Callable[[Roster, str], Roster], allows_update_loss: bool = False
-) -> tuple[Roster, str]:
-    """`edit` receives the current roster and the ID of its chain. Return the new roster and that ID."""
+) -> tuple[Roster, str, str]:
+    """`edit` receives the current roster and the ID of its chain. Return the new roster, that ID and its hash."""
     admin_config = load_admin_config(config)
 
-    async def apply_edit(client: StoreClient) -> tuple[Roster, str]:
+    async def apply_edit(client: StoreClient) -> tuple[Roster, str, str]:
         client.allows_update_loss = allows_update_loss
         log = await open_admin_log(client, admin_config.credentials)
         signer, chain_id = Signer(admin_config.credentials), client.verifier.chain_id or ""
-        return await change_roster(client, signer, lambda roster: edit(roster, chain_id), log), chain_id
+        roster = await change_roster(client, signer, lambda roster: edit(roster, chain_id), log)
+        trusted = client.replica_list.trusted_roster
+        return roster, chain_id, trusted.hash if trusted and trusted.number == roster.number else ""
 
-    roster, chain_id = run_with_client(admin_config, timeout, apply_edit)
+    roster, chain_id, roster_hash = run_with_client(admin_config, timeout, apply_edit)
     _print_summary(roster)
-    return roster, chain_id
+    return roster, chain_id, roster_hash
 
 
 def _print_summary(roster: Roster) -> None:

@@ -18,7 +18,7 @@ from volary.cli.common import (
 )
 from volary.cli.status_report import convert_trainers, print_status, print_trainers
 from volary.client.store_client import POLL_SECONDS, StoreClient
-from volary.operations.status import confirm_evaluation
+from volary.operations.status import confirm_status
 from volary.operations.viewer import serve_viewer
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import InputError
@@ -52,7 +52,7 @@ def show_status(
     async def print_report(client: StoreClient) -> bool:
         is_reached = wait_for_version is None or await _wait_for_version(client, wait_for_version)
         status, trainer_list = await _fetch_trainers(client) if trainers else (await client.get_status(), None)
-        status = await confirm_evaluation(client, status)
+        status = await confirm_status(client, status)
         if json:
             print_json(msgspec.structs.asdict(status) | convert_trainers(trainer_list))
         else:

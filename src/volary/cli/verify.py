@@ -31,7 +31,7 @@ def verify_origin(
     origin = verify_model_file(
         path,
         Verifier(authority),
-        lambda chain_id: None if ignores_saved_roster else read_newest_roster(authority.parent, chain_id),
+        None if ignores_saved_roster else lambda chain_id: read_newest_roster(authority.parent, chain_id),
     )
     if as_json:
         print_json(origin)

@@ -21,6 +21,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, Rollback, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.statements import ModelStatement
 from volary.protocol.version_ranges import VersionRanges, subtract_ranges
 
 FetchBlob: TypeAlias = Callable[[BlobKind, str, int], Awaitable[bytes]]
@@ -111,12 +112,15 @@ class LocalModel:
         self.on_version(position.version, None)
 
     def apply_rollback(self, position: Position, rollback: Rollback) -> None:
-        """Like `set_position`, but raise IntegrityError unless the values are those that `rollback` restores."""
+        self.check_rollback(position, rollback)
+        self.set_position(position, NO_LOOKAHEAD)
+
+    def check_rollback(self, position: Position, rollback: Rollback) -> None:
+        """Raise IntegrityError unless the values are those that `rollback` restores."""
         if describe_snapshot(rollback.version, self.values).model_hash != rollback.model_hash:
             raise IntegrityError(
                 f"version {position.version} does not have the parameters of version {rollback.version}"
             )
-        self.set_position(position, NO_LOOKAHEAD)
 
 
 @dataclass(frozen=True, slots=True)
@@ -145,20 +149,42 @@ class _ChainSegment:
         self._epoch = head.head.epoch
         self._first_version = head.head.version
         self._entries = [(Position(self._epoch, head.head.version, head.head.hash), head.manifest)]
+        self._lock = asyncio.Lock()
 
     async def get_entries(self, first: int, last: int) -> list[tuple[Position, Manifest]]:
+        async with self._lock:
+            await self._extend_entries(first)
+        return [entry for entry in self._entries if first <= entry[0].version <= last]
+
+    async def fetch_snapshot(self, version: int) -> Snapshot:
+        """Return a snapshot that is in this chain, and from which the parameters of `version` derive."""
+
+        async def check_origin(statement: ModelStatement) -> None:
+            (start, _), *steps = await self.get_entries(statement.version, self._entries[-1][0].version)
+            if (start.version, start.hash) != (statement.version, statement.hash):
+                raise IntegrityError(f"the snapshot of version {statement.version} is not in the chain of the head")
+            steps = [entry for entry in steps if entry[0].version <= version]
+            if _find_earlier_rollback(statement.version, _skip_undone_versions(steps)):
+                raise IntegrityError(f"a rollback has undone the snapshot of version {statement.version}")
+
+        try:
+            return await self._client.get_snapshot(version, check_origin)
+        except IntegrityError as error:
+            if not isinstance(error, ForkError) and (await self._client.poll_head()).head.epoch > self._epoch:
+                raise UnavailableError("a restore of the store began a new epoch during the download") from error
+            raise
+
+    async def _extend_entries(self, first: int) -> None:
         if first < self._first_version:
-            encoded = await self._client.get_manifests(first, self._first_version - 1)
-            child = self._entries[0][1]
-            # Only an epoch's first version, a rollback, follows skipped numbers.
-            if compute_hash(encoded[-1]) != child.parent if encoded else child.rollback is None:
+            try:
+                encoded = await self._client.get_manifests(first, self._first_version - 1, self._entries[0][1])
+            except ForkError:
                 if (epoch := (await self._client.poll_head()).head.epoch) > self._epoch:
-                    raise UnavailableError(f"a restore of the store began epoch {epoch} during the download")
-                raise ForkError(f"the manifest of version {self._first_version - 1} is not an ancestor of the head")
+                    raise UnavailableError(f"a restore of the store began epoch {epoch} during the download") from None
+                raise
             manifests = [(compute_hash(data), decode_object(data, Manifest)) for data in encoded]
             self._entries[:0] = [(Position(self._epoch, item.version, name), item) for name, item in manifests]
             self._first_version = first
-        return [entry for entry in self._entries if first <= entry[0].version <= last]
 
 
 def _skip_undone_versions(entries: Sequence[tuple[Position, Manifest]]) -> list[tuple[Position, Manifest]]:
@@ -216,7 +242,7 @@ async def plan_route(
         start, *steps = await chain.get_entries(snapshot.version, version)
         return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps), lost_versions)
 
-    snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version))]
+    snapshot_routes = [await create_route(snapshot := await chain.fetch_snapshot(version))]
     if position is None and oldest_version == 0 and snapshot.version > 0:
         routes.append(await create_route(model.genesis.snapshot))
     newest = snapshot_routes[0]
@@ -224,7 +250,7 @@ async def plan_route(
         max_delta_size = newest.delta_size + (newest.size - newest.delta_size) // 2
         with contextlib.suppress(RefusalError):
             while snapshot.version > oldest_version:
-                route = await create_route(snapshot := await client.get_snapshot(snapshot.version - 1))
+                route = await create_route(snapshot := await chain.fetch_snapshot(snapshot.version - 1))
                 if route.delta_size > max_delta_size or _find_earlier_rollback(snapshot.version, route.steps):
                     break
                 snapshot_routes.append(route)
@@ -269,7 +295,10 @@ async def follow_route(model: LocalModel, route: Route, fetch_blob: FetchBlob) -
 def _apply_version(
     model: LocalModel, position: Position, manifest: Manifest, delta: bytes | None, lost_versions: VersionRanges
 ) -> None:
+    """`lost_versions` is one replica's hint. It only keeps a version from being announced, and skips no check."""
     if any(first <= position.version <= last for first, last in lost_versions):
+        if manifest.rollback:
+            model.check_rollback(position, manifest.rollback)
         model.pass_lost_version(b"" if delta is None or manifest.rollback else delta)
     elif manifest.rollback:
         model.apply_rollback(position, manifest.rollback)
@@ -314,7 +343,8 @@ class RollingDownload:
 
     async def download_part(self, head: VerifiedHead) -> Route | None:
         """Download deltas or one chunk. Return the route to `head` once no chunk is missing."""
-        chain, snapshot = _ChainSegment(self._client, head), await self._client.get_snapshot(head.head.version)
+        chain, version = _ChainSegment(self._client, head), head.head.version
+        snapshot = await chain.fetch_snapshot(version)
         if self.version is not None and head.response.oldest_version <= self.version:
             if (lag := snapshot.version - self.version) < 0:
                 raise UnavailableError(f"the newest snapshot is version {snapshot.version}, expected {self.version}")
@@ -330,7 +360,9 @@ class RollingDownload:
             return None
         start, *steps = await chain.get_entries(snapshot.version, head.head.version)
         self.version = None
-        return Route([], start, _skip_undone_versions(steps), head.response.lost_versions)
+        return Route(
+            [], start, _skip_undone_versions(steps), subtract_ranges(head.response.lost_versions, [(version, version)])
+        )
 
     async def _apply_deltas(self, entries: Sequence[tuple[Position, Manifest]]) -> None:
         """A rollback has no delta to apply. The chunks that it changed no longer match, so they are missing again."""
@@ -392,6 +424,7 @@ async def download_version(
             # Retention may have replaced the snapshot during the download. Or its only holder became unreachable, and
             # another replica has built the same one since.
             failed_starts.append(route.start)
+            client.replicas.demote_preferred()
             model.position = None
             route = await plan_route(client, model, head, version)
             if failed_starts.count(route.start) > 1:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -34,6 +35,10 @@ _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
 _ABORT_TIMEOUT_FACTOR = 4
 _PREFERRED_IDLE_SECONDS = 0.5
+_MAX_REFUSED_HANDSHAKE_COUNT = 2
+"""Per call and URL. A TCP proxy in front of a stopped replica can close a connection as late as a busy replica."""
+_CONFIRMATION_COUNT = 2
+"""At most one replica lies, so a refusal that this many give is true."""
 _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Reason.NOT_A_MEMBER})
 """A replica that lags may give these while another serves the request."""
 
@@ -91,7 +96,9 @@ class ReplicaSet:
     Timeouts carry over from one call to the next, so that a client backs off from an overloaded store.
     """
 
-    def __init__(self, urls: Iterable[str]) -> None:
+    def __init__(self, urls: Iterable[str], leaves_busy_urls: bool = False) -> None:
+        """Unless `leaves_busy_urls`, a server that stays busy ends a call, also while other URLs are untried."""
+        self._leaves_busy_urls = leaves_busy_urls
         self.failure_count = 0
         self.is_link_slow = False
         self._endpoints: dict[str, Endpoint] = {}
@@ -124,7 +131,7 @@ class ReplicaSet:
     ) -> T:
         """Return the first result of `attempt(url, stall_timeout)`.
 
-        Raises a final refusal at once, a replica-specific error after every replica was tried, and UnavailableError
+        Raises a final refusal once two replicas give it, any other error once half of them do, and UnavailableError
         once every replica was tried and `get_progress()` has not risen for `timeout` seconds.
         With `is_urgent`, a failed replica goes last until another call has found that it works again.
         Calls with consecutive values of `rotation` start at different replicas among the equally good ones.
@@ -134,7 +141,7 @@ class ReplicaSet:
 
         async def call_url(url: str) -> T:
             busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
-            meter = current_meter.get()
+            meter, refused_count = current_meter.get(), 0
             while True:
                 stall_timeout = self.get_stall_timeout()
                 try:
@@ -142,9 +149,11 @@ class ReplicaSet:
                 except (UnavailableError, RefusalError) as error:
                     if isinstance(error, StallError):
                         self._stall_timeout.add_sample(stall_timeout * _STALL_TIMEOUT_GROWTH)
-                    if is_transient(error) and not _is_busy(error):
+                    refused_count += self._leaves_busy_urls and isinstance(error, HandshakeRefusedError)
+                    is_busy = _is_busy(error) and refused_count <= _MAX_REFUSED_HANDSHAKE_COUNT
+                    if is_transient(error) and not is_busy:
                         self._record_failure(url, isinstance(error, StallError))
-                    if not _is_busy(error) or backoff.is_expired:
+                    if not is_busy or backoff.is_expired:
                         raise
                     must_yield = isinstance(error, HandshakeRefusedError) and not is_urgent
                 meter.is_backing_off = True
@@ -157,7 +166,8 @@ class ReplicaSet:
             get_stall_timeout=self.get_stall_timeout,
             max_idle_seconds=SLOW_LINK_IDLE_SECONDS if self.is_link_slow else math.inf,
             hedge_delay=max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value()),
-            is_final=lambda error: _is_busy(error) or _is_final_refusal(error),
+            is_final=self._ends_pass,
+            may_retry=lambda error: is_transient(error) and not self._ends_pass([error]),
             on_timeout=self._record_timeout,
             send_padding=send_padding,
         )
@@ -167,8 +177,8 @@ class ReplicaSet:
                 if winner := await race.run_pass([endpoint.url for endpoint in endpoints], backoff.is_expired):
                     self._record_result(race, winner, get_progress())
                     return winner.task.result()
-                for error in filter(_is_final_refusal, race.errors.values()):
-                    raise error
+                if refusal := _find_confirmed_refusal(race.errors.values()):
+                    raise refusal
                 if get_progress() > progress:
                     progress = get_progress()
                     backoff.reset()
@@ -204,6 +214,11 @@ class ReplicaSet:
                 await backoff.wait()
             return winner.task.result()
 
+    def demote_preferred(self) -> None:
+        """Let later calls start elsewhere, after the unsigned hints of the preferred replica have led to a failure."""
+        for endpoint in self.rank_endpoints()[:1]:
+            endpoint.record_failure()
+
     def get_stall_timeout(self) -> float:
         """Return the time without progress after which a call also starts at the next replica."""
         return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))
@@ -212,6 +227,9 @@ class ReplicaSet:
         """Return the time without progress that closes a connection. It is longer if a race can go on meanwhile."""
         is_raced = len(self._endpoints) > 1 and current_meter.get(TransferMeter()).is_raced
         return self.get_stall_timeout() * (_ABORT_TIMEOUT_FACTOR if is_raced else 1)
+
+    def _ends_pass(self, errors: Collection[VolaryError]) -> bool:
+        return bool(_find_confirmed_refusal(errors)) or (not self._leaves_busy_urls and any(map(_is_busy, errors)))
 
     def _record_failure(self, url: str, has_stalled: bool) -> None:
         self.failure_count += 1
@@ -235,7 +253,7 @@ class ReplicaSet:
                 endpoint.record_success()
             elif url in slow_urls:
                 endpoint.record_slowness()
-            elif isinstance(race.errors.get(url), IntegrityError):
+            elif isinstance(error := race.errors.get(url), IntegrityError) or (error and _is_final_refusal(error)):
                 endpoint.record_failure()
         if not winner.meter.is_held:
             seconds = time.monotonic() - winner.start_time
@@ -252,9 +270,9 @@ class ReplicaSet:
         errors: dict[str, VolaryError] = race.errors | {
             attempt.url: StallError(f"no progress for {attempt.stall_timeout:.1f} s") for attempt in race.attempts
         }
-        final_errors = [error for error in errors.values() if not is_transient(error)]
-        if final_errors and 2 * len(final_errors) >= len(self._endpoints) - self._count_blocked_urls(errors):
-            raise max(final_errors, key=lambda error: isinstance(error, RefusalError))
+        for group in _group_equal_errors(error for error in errors.values() if not is_transient(error))[:1]:
+            if 2 * len(group) >= len(self._endpoints) - self._count_blocked_urls(errors):
+                raise group[0]
         if is_expired:
             causes = "; ".join(f"{url}: {error}" for url, error in errors.items())
             raise UnavailableError(f"no store replica served the request ({causes})") from list(errors.values())[-1]
@@ -274,6 +292,24 @@ def _rotate_best_endpoints(endpoints: list[Endpoint], rotation: int) -> list[End
     best_count = sum(tier == tiers[0] for tier in tiers)
     offset = rotation % max(1, best_count)
     return endpoints[offset:best_count] + endpoints[:offset] + endpoints[best_count:]
+
+
+def _group_equal_errors(errors: Iterable[VolaryError]) -> list[list[VolaryError]]:
+    """Return the largest group first, and among equally large ones the refusals."""
+    groups: defaultdict[object, list[VolaryError]] = defaultdict(list)
+    for error in errors:
+        if not isinstance(error, RefusalError):
+            groups[None].append(error)
+        else:
+            groups[Reason.NOT_FOUND if error.reason is Reason.NOT_RETAINED else error.reason, error.expected].append(
+                error
+            )
+    return sorted(groups.values(), key=lambda group: (-len(group), not isinstance(group[0], RefusalError)))
+
+
+def _find_confirmed_refusal(errors: Iterable[VolaryError]) -> VolaryError | None:
+    groups = _group_equal_errors(filter(_is_final_refusal, errors))
+    return groups[0][0] if groups and len(groups[0]) >= _CONFIRMATION_COUNT else None
 
 
 def _is_busy(error: VolaryError) -> bool:

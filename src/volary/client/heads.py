@@ -2,6 +2,7 @@
 
 import msgspec
 
+from volary.client.responses import check_nonce
 from volary.client.roster_trust import RosterTrust
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
@@ -58,12 +59,6 @@ async def verify_head_response(
         response, head=signed, outcome=outcome, rollback_version=statement.rollback_version
     )
     return VerifiedHead(Head(statement.epoch, statement.version, statement.hash), manifest, response)
-
-
-def check_nonce(nonce: str, expected: str) -> None:
-    if nonce != expected:
-        advice = "" if nonce else ". A replica of release 0.7.0 signs no nonce: upgrade the replicas first"
-        raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}{advice}")
 
 
 def check_update_id(outcome: Outcome, expected: str | None) -> Outcome:

@@ -11,7 +11,7 @@ import itertools
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -42,6 +42,9 @@ _SETUP_SIZE = 8 * 1024
 """An attempt that has transferred more is past its handshake and the replica's time to the first byte."""
 _MIN_TRIAL_SIZE = 32 * 1024
 _TLS_RECORD_SIZE = 2**14
+RETRY_SECONDS = 2.0
+"""A URL that has failed is tried again after this while other attempts run. The delay doubles up to the maximum."""
+_MAX_RETRY_SECONDS = 10.0
 
 
 class _LostTrialError(Exception):
@@ -59,6 +62,8 @@ class Attempt(Generic[T]):
         """Since `window_start_time`, with the time in which it waited discounted."""
         self.is_stalled = self.is_timed_out = self.is_unreachable = False
         self.is_silent = True
+        self.is_waiting = False
+        """In the last sample, it transferred next to nothing."""
         self._poll_count = 0
         self._idle_seconds = self._silent_seconds = 0.0
         context = contextvars.copy_context()
@@ -76,12 +81,12 @@ class Attempt(Generic[T]):
         self.is_timed_out = self._idle_seconds >= self.stall_timeout
         self.is_unreachable = self._silent_seconds >= transfer_meter.SILENCE_SECONDS
         self.is_stalled = self.is_timed_out or self.is_unreachable or self._idle_seconds >= max_idle_seconds
+        self.is_waiting = gain < _MIN_BYTES_PER_SECOND * seconds and not meter.buffered_size
         is_paced = meter.is_download and gain >= _PACED_SLICE_SIZE
         if meter.buffered_size:
             self.transfer_seconds += seconds
         elif not was_held:
-            is_waiting = is_paced or gain < _MIN_BYTES_PER_SECOND * seconds
-            self.transfer_seconds += seconds * (WAITING_WEIGHT if is_waiting else 1)
+            self.transfer_seconds += seconds * (WAITING_WEIGHT if is_paced or self.is_waiting else 1)
 
     def restart_window(self) -> float:
         """Return an upper bound on the bytes per second since the last call."""
@@ -99,8 +104,10 @@ class RaceRules:
     """An attempt has stalled, so that the next one starts, after this or its timeout, whichever is shorter."""
     hedge_delay: float
     """An attempt that has transferred for this long is overdue. It doubles with each trial."""
-    is_final: Callable[[VolaryError], bool] = lambda _: False
-    """Whether no other replica would answer differently."""
+    is_final: Callable[[Collection[VolaryError]], bool] = lambda _: False
+    """Whether, after these errors, no other replica would answer differently."""
+    may_retry: Callable[[VolaryError], bool] = lambda _: False
+    """Whether a URL with this error is tried again during the pass, which another replica can prolong."""
     on_timeout: Callable[[Attempt[Any]], None] = lambda _: None
     send_padding: Callable[[str, int], Awaitable[None]] | None = None
     """Measures a replica in place of a proxied upload, whose bytes a cancellation would not save."""
@@ -122,6 +129,8 @@ class Race(Generic[T]):
         self._hedge_delay = rules.hedge_delay
         self._trial_seconds = 0.0
         self._untried_urls: deque[str] = deque()
+        self._retry_times: dict[str, float] = {}
+        self._retry_seconds = RETRY_SECONDS
 
     async def aclose(self) -> None:
         await cancel_tasks(attempt.task for attempt in self.attempts)
@@ -133,13 +142,14 @@ class Race(Generic[T]):
         """
         running_urls = {attempt.url for attempt in self.attempts}
         self.errors, self._untried_urls = {}, deque(url for url in urls if url not in running_urls)
+        self._retry_times.clear()
         if self.attempts and not self._untried_urls:
             await self._wait_and_sample()
         while True:
             if winner := await self._collect_results():
                 return winner
             live = [attempt for attempt in self.attempts if not attempt.is_stalled]
-            if not live and any(map(self._rules.is_final, self.errors.values())):
+            if all(item.is_waiting for item in live) and self._rules.is_final(self.errors.values()):
                 return None
             can_retry = not is_last and any(map(is_transient, self.errors.values()))
             is_ended = all(item.is_timed_out or (can_retry and item.is_unreachable) for item in self.attempts)
@@ -147,6 +157,8 @@ class Race(Generic[T]):
                 return None
             if self._untried_urls and (not live or all(item.transfer_seconds >= self._hedge_delay for item in live)):
                 self._start_attempt(live)
+            elif not is_last:
+                self._retry_failed_url()
             await self._wait_and_sample()
 
     async def _collect_results(self) -> Attempt[T] | None:
@@ -155,12 +167,27 @@ class Race(Generic[T]):
                 attempt.task.result()
             except (UnavailableError, RefusalError, IntegrityError) as error:
                 self.errors[attempt.url] = error
+                if self._rules.may_retry(error):
+                    self._retry_times[attempt.url] = time.monotonic() + self._retry_seconds
                 self.attempts.remove(attempt)
             except _LostTrialError:
                 await self._cancel_loser(attempt)
             else:
                 return attempt
         return None
+
+    def _retry_failed_url(self) -> None:
+        """Only beside attempts that wait or are overdue, since a slow link cannot afford a second transfer."""
+        url = min(self._retry_times, key=self._retry_times.__getitem__, default=None)
+        if url is None or self._retry_times[url] > time.monotonic():
+            return
+        if all(item.is_waiting and not item.meter.is_holding() for item in self.attempts):
+            del self._retry_times[url]
+            self._retry_seconds = min(2 * self._retry_seconds, _MAX_RETRY_SECONDS)
+            self.attempts.append(Attempt(url, self._call(url), self._rules.get_stall_timeout()))
+        elif not self._untried_urls and all(item.transfer_seconds >= self._hedge_delay for item in self.attempts):
+            del self._retry_times[url]
+            self._untried_urls.append(url)
 
     def _start_attempt(self, live: list[Attempt[T]]) -> None:
         rates = {attempt: attempt.restart_window() for attempt in live or self.attempts}

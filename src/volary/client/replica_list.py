@@ -4,8 +4,8 @@ from collections.abc import Set
 
 import msgspec
 
-from volary.client.saved_roster import TrustedRoster
 from volary.identity.roster import parse_url
+from volary.identity.roster_descent import TrustedRoster
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster
 

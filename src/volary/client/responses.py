@@ -12,6 +12,12 @@ from volary.protocol.errors import IntegrityError
 T = TypeVar("T")
 
 MAX_RESPONSE_SIZE = 256 * 2**20
+"""Of a blob whose size the caller does not know."""
+MAX_DOCUMENT_SIZE = 32 * 2**20
+"""Of a response that grows with the members or the versions: a status, a list of updates or a page of manifests."""
+MAX_ROSTER_SIZE = 16 * 2**20
+MAX_MESSAGE_SIZE = 4 * 2**20
+"""Of every other response."""
 
 
 def encode_query(query: msgspec.Struct) -> str:
@@ -26,8 +32,14 @@ def decode_json(body: bytes, response_type: type[T]) -> T:
         raise IntegrityError(f"invalid response body: {error}") from error
 
 
+def check_nonce(nonce: str, expected: str) -> None:
+    if nonce != expected:
+        advice = "" if nonce else ". A replica of release 0.7.0 signs no nonce: upgrade the replicas first"
+        raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}{advice}")
+
+
 def decode_manifest_page(body: bytes) -> list[bytes]:
     try:
-        return decode_object(zlib.decompressobj().decompress(body, MAX_RESPONSE_SIZE), list[bytes])
+        return decode_object(zlib.decompressobj().decompress(body, MAX_DOCUMENT_SIZE), list[bytes])
     except zlib.error as error:
         raise IntegrityError(f"invalid page of manifests: {error}") from error

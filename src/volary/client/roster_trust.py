@@ -1,43 +1,68 @@
 """Accepts a statement only from a quorum of the roster that this client trusts, and follows that roster.
 
-Invariant: the trusted roster is signed by an admin. It is replaced only by one with a higher number whose signer it
-lists as an admin, directly or through the rosters in between, or by the authority's first roster of an epoch. So no
-replica and no revoked admin can replace it. The first trusted roster is the saved one. Only without that file is it
-a replica's.
+Invariant: the trusted roster is replaced only by one that a quorum's fresh `StateStatement` names as committed, and
+that descends from it. If the trusted quorum has signed that statement, and a trusted admin the roster, the descent is
+not checked again, since each honest signer has checked it. Otherwise every other replica is asked too, and the roster
+with the most support is adopted first. The first trusted roster is the saved one, or that of a majority of the URLs.
 """
 
 import asyncio
 import contextlib
+import secrets
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
-from pathlib import Path
+from dataclasses import dataclass
 from typing import TypeAlias, TypeVar
 
-from volary.client.responses import decode_json
-from volary.client.saved_roster import TrustedRoster, get_roster_path, read_trusted_roster, write_trusted_roster
+from volary.client.responses import MAX_MESSAGE_SIZE, MAX_ROSTER_SIZE, check_nonce, decode_json, encode_query
+from volary.client.saved_roster import get_roster_path, read_newest_roster, read_trusted_roster, write_trusted_roster
 from volary.client.transfer_meter import exclude_from_race
-from volary.identity.certificates import read_fingerprint
-from volary.identity.roster import compute_roster_hash, validate_roster_change
-from volary.identity.signatures import MissingQuorumError, SignatureError, Verifier
+from volary.client.transport import StallError
+from volary.configuration import Credentials
+from volary.identity.roster import compute_roster_hash
+from volary.identity.roster_descent import TrustedRoster, verify_descent
+from volary.identity.signatures import MissingQuorumError, Verifier
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object
-from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.messages import QuorumQuery
 from volary.protocol.quorum import Quorum
-from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.roster import Role, Roster, Signature, Signed
+from volary.protocol.statements import StateStatement
 
 T = TypeVar("T")
 
 FetchBlob: TypeAlias = Callable[[BlobKind, str], Awaitable[bytes]]
+
+ROSTER_QUERY_TIMEOUT_SECONDS = 120.0
+"""Ends a response that trickles. The slowest link carries the largest consortium's roster in less."""
+
+_OTHER_STATE_TIMEOUT_SECONDS = 10.0
+_HONEST_WITNESS_COUNT = 2
+"""At most one replica lies, so this many include an honest one."""
+_FIRST_GROWTH_REPLICA_COUNT = 2
+"""A sole replica commits such a roster alone, and no quorum can sign until the second replica has started."""
+
+
+@dataclass(frozen=True)
+class _Claim:
+    """The replica at `url` states that the roster `roster_hash` is the current one."""
+
+    url: str
+    roster_hash: str
+    state: Signed | None
+    """A `StateStatement` with this client's nonce, whose signers are not counted yet."""
 
 
 class RosterTrust:
     def __init__(
         self,
         verifier: Verifier,
-        read_path: Callable[[str, str], Awaitable[bytes]],
+        read_path: Callable[[str, str, int], Awaitable[bytes]],
         list_urls: Callable[[], Collection[str]],
-        certificate_path: Path,
+        credentials: Credentials,
     ) -> None:
-        """`read_path(url, path)` sends one GET request to one replica. `certificate_path` locates the saved roster."""
+        """`read_path(url, path, max_size)` sends one GET request to one replica."""
         self.trusted: TrustedRoster | None = None
         self.signed_roster: Signed | None = None
         """Of `trusted`, unless that was loaded from a file without it."""
@@ -46,24 +71,34 @@ class RosterTrust:
         self._verifier = verifier
         self._read_path = read_path
         self._list_urls = list_urls
-        self._certificate_path = certificate_path
-        self._committed: TrustedRoster | None = None
+        self._credentials = credentials
 
     def record_commit(self, signed: Signed) -> None:
         """The store has accepted this client's own roster `signed`, whose new replica may not have started yet."""
-        self._committed = TrustedRoster.from_roster(decode_object(signed.body, Roster))
+        self._accept_roster(signed)
 
     def save_roster(self) -> None:
         """Replace the saved roster if a later one is known. The directory may be read-only."""
-        known = [item for item in (self.trusted, self._committed) if item is not None]
-        if known and self._verifier.chain_id is not None:
-            newest = max(known, key=lambda item: item.number)
+        if self.trusted is not None and self._verifier.chain_id is not None:
+            path = get_roster_path(self._credentials.certificate, self._verifier.chain_id)
             with contextlib.suppress(OSError):
-                if (saved := read_trusted_roster(path := self._get_path())) is None or saved.number < newest.number:
-                    write_trusted_roster(path, newest)
+                saved = read_trusted_roster(path)
+                if saved is None or (saved != self.trusted and saved.number <= self.trusted.number):
+                    write_trusted_roster(path, self.trusted)
 
-    def _get_path(self) -> Path:
-        return get_roster_path(self._certificate_path, self._verifier.chain_id or "")
+    def _read_saved_roster(self) -> TrustedRoster | None:
+        credentials, chain_id = self._credentials, self._verifier.chain_id or ""
+        own = read_trusted_roster(get_roster_path(credentials.certificate, chain_id))
+        return own or read_newest_roster(credentials.authority_certificate.parent, chain_id)
+
+    def load_roster(self, signed: Signed) -> None:
+        """Accept a saved copy of `trusted`, or of an earlier roster that may not have been presented yet."""
+        with contextlib.suppress(IntegrityError):
+            self._verifier.verify(signed, Roster, Role.ADMIN)
+            if self.trusted is not None and self.trusted.is_same_roster(signed):
+                self.trusted, self.signed_roster = TrustedRoster.from_signed(signed), signed
+            else:
+                self.superseded_roster = signed
 
     async def verify_statement(self, signed: Signed, body_type: type[T], url: str) -> T:
         """Return the body of the quorum certificate `signed`. The replica at `url` sent it, and may have a new roster.
@@ -77,74 +112,113 @@ class RosterTrust:
             self._verifier.verify(signed, body_type, Role.REPLICA)
         await self.fetch_roster(url)
         assert self.trusted is not None
-        try:
-            return self._verifier.verify_quorum(signed, body_type, self.trusted.quorum)
-        except MissingQuorumError as error:
-            raise UnavailableError(f"{error}; upgrade the replicas before their clients") from error
+        return self._verify_quorum(signed, body_type, self.trusted.quorum)
 
-    async def fetch_roster(self, url: str) -> tuple[Roster, Signed]:
-        """Return the current roster of the replica at `url`, and trust it if it is newer."""
-        signed = decode_json(await self._read_path(url, "/v1/roster"), Signed)
-        roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
-        if self.trusted is None and Quorum.from_roster(roster).threshold == 1:
-            # A store that has grown once had a roster under which this replica alone was a quorum.
+    async def fetch_roster(self, url: str, fetch_blob: FetchBlob | None = None) -> tuple[Roster, Signed]:
+        """Return the roster that the replica at `url` proves to be the current one, and trust it unless it is older.
+
+        Only the trusted quorum can prove an older one, which means that the store has lost a roster change.
+        """
+        claim = await self._read_claim(url)
+        self.trusted = self.trusted or self._read_saved_roster()
+        is_known = self.signed_roster is not None and compute_roster_hash(self.signed_roster) == claim.roster_hash
+        if not is_known and self._count_trusted_signers(claim) < _HONEST_WITNESS_COUNT:
             with exclude_from_race():
-                await asyncio.gather(*map(self._try_other_replica, set(self._list_urls()) - {url}))
-        return await self.adopt_roster(signed, self.create_blob_reader(url)), signed
+                await self._adopt_other_claims(claim)
+        signed = await self._adopt_claim(claim, fetch_blob)
+        return decode_object(signed.body, Roster), signed
 
-    async def _try_other_replica(self, url: str) -> None:
-        with contextlib.suppress(VolaryError):
-            signed = decode_json(await self._read_path(url, "/v1/roster"), Signed)
-            await self.adopt_roster(signed, self.create_blob_reader(url))
-
-    def load_roster(self, signed: Signed) -> None:
-        """Accept a saved copy of `trusted`, or of an earlier roster that may not have been presented yet."""
-        with contextlib.suppress(IntegrityError):
+    async def _read_claim(self, url: str) -> _Claim:
+        query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16))
+        try:
+            state = decode_json(
+                await self._read_path(url, f"/v1/state?{encode_query(query)}", MAX_MESSAGE_SIZE), Signed
+            )
+        except (RefusalError, UnavailableError) as error:
+            is_refused = isinstance(error, RefusalError) and error.reason is Reason.UNAVAILABLE
+            replica_count = len(self.trusted.quorum.fingerprints) if self.trusted else 0
+            if not (is_refused or isinstance(error, StallError)) or replica_count > _FIRST_GROWTH_REPLICA_COUNT:
+                raise
+            signed = decode_json(await self._read_path(url, "/v1/roster", MAX_ROSTER_SIZE), Signed)
             roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
-            if TrustedRoster.from_roster(roster) == self.trusted:
-                self.signed_roster = signed
-            else:
-                self.superseded_roster = signed
+            if len(roster.select_members(Role.REPLICA)) != _FIRST_GROWTH_REPLICA_COUNT:
+                raise
+            return _Claim(url, compute_roster_hash(signed), None)
+        statement, _ = self._verifier.verify(state, StateStatement, Role.REPLICA)
+        check_nonce(statement.nonce, query.nonce)
+        return _Claim(url, statement.roster_hash, state)
 
-    def create_blob_reader(self, url: str) -> FetchBlob:
-        async def fetch_blob(kind: BlobKind, name: str) -> bytes:
-            verify_blob(kind, name, data := await self._read_path(url, f"/v1/blobs/{kind}/{name}"))
+    def _count_trusted_signers(self, claim: _Claim) -> int:
+        if self.trusted is None or (state := claim.state) is None:
+            return 0
+        signatures = Signature(state.certificate, state.signature), *state.cosignatures
+        return len(
+            {self._verifier.find_quorum_signer(state, item, self.trusted.quorum) for item in signatures} - {None}
+        )
+
+    async def _adopt_other_claims(self, own: _Claim) -> None:
+        """A replica that was once a quorum alone, or has a revoked admin's key, can prove a roster of its own."""
+
+        async def read_other_claim(url: str) -> _Claim | None:
+            with contextlib.suppress(VolaryError, TimeoutError):
+                return await asyncio.wait_for(self._read_claim(url), _OTHER_STATE_TIMEOUT_SECONDS)
+            return None
+
+        urls = {own.url, *self._list_urls()}
+        claims = [own, *filter(None, await asyncio.gather(*map(read_other_claim, urls - {own.url})))]
+        counts = Counter(claim.roster_hash for claim in claims)
+        if self.trusted is None:
+            if 2 * (count := counts[own.roster_hash]) <= len(urls):
+                raise UnavailableError(
+                    f"no NAME.roster is saved, and only {count} of {len(urls)} replica_urls confirm this replica's"
+                    " roster; copy another member's file"
+                )
+            return
+        support = {claim.url: max(self._count_trusted_signers(claim), counts[claim.roster_hash]) for claim in claims}
+        for claim in sorted(claims, key=lambda claim: -support[claim.url]):
+            with contextlib.suppress(VolaryError, TimeoutError):
+                if claim.roster_hash != own.roster_hash:
+                    await asyncio.wait_for(self._adopt_claim(claim), ROSTER_QUERY_TIMEOUT_SECONDS)
+                if support[claim.url] >= _HONEST_WITNESS_COUNT:
+                    return
+
+    async def _adopt_claim(self, claim: _Claim, fetch_blob: FetchBlob | None = None) -> Signed:
+        """Return the claimed roster if it is proven. `fetch_blob` is used only for a hash that a quorum has signed."""
+
+        async def read_roster(name: str) -> bytes:
+            data = await self._read_path(claim.url, f"/v1/blobs/{BlobKind.CHAIN}/{name}", MAX_ROSTER_SIZE)
+            verify_blob(BlobKind.CHAIN, name, data)
             return data
 
-        return fetch_blob
-
-    async def adopt_roster(self, signed: Signed, fetch_blob: FetchBlob) -> Roster:
-        """Return the body of `signed`, and trust it unless it is older. Raise IntegrityError if it is unauthorized."""
+        trusted, signed = self.trusted, self.signed_roster
+        is_certified = trusted is not None and self._count_trusted_signers(claim) >= trusted.quorum.threshold
+        if signed is None or compute_roster_hash(signed) != claim.roster_hash:
+            if fetch_blob is not None and is_certified:
+                with exclude_from_race():
+                    signed = decode_object(await fetch_blob(BlobKind.CHAIN, claim.roster_hash), Signed)
+            else:
+                signed = decode_object(await read_roster(claim.roster_hash), Signed)
         roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
-        self.trusted = self.trusted or read_trusted_roster(self._get_path())
-        if self.trusted is not None and roster.number > self.trusted.number:
-            await self._verify_succession(self.trusted, signed, roster, fetch_blob)
-        candidate = TrustedRoster.from_roster(roster)
-        if self.trusted is None or candidate.number > self.trusted.number or candidate == self.trusted:
+        if not (trusted and is_certified and (trusted.has_signer(signed) or roster.number < trusted.number)):
+            if claim.state is not None:
+                self._verify_quorum(claim.state, StateStatement, Quorum.from_roster(roster))
+            if trusted is not None and roster.number < trusted.number:
+                raise UnavailableError(f"the replica has roster {roster.number}, expected at least {trusted.number}")
+            await verify_descent(trusted, signed, read_roster, self._verifier)
+        if self.trusted != trusted:  # A concurrent call has adopted a roster.
+            return await self._adopt_claim(claim, fetch_blob)
+        self._accept_roster(signed)
+        return signed
+
+    def _accept_roster(self, signed: Signed) -> None:
+        roster = decode_object(signed.body, Roster)
+        if self.trusted is None or roster.number >= self.trusted.number:
             if (previous := self.signed_roster) and self.trusted and self.trusted.number < roster.epoch_number:
                 self.superseded_roster = None if compute_roster_hash(previous) == roster.parent else previous
-            self.trusted, self.signed_roster = candidate, signed
-        return roster
+            self.trusted, self.signed_roster = TrustedRoster.from_roster(roster, compute_roster_hash(signed)), signed
 
-    async def _verify_succession(
-        self, trusted: TrustedRoster, signed: Signed, roster: Roster, fetch_blob: FetchBlob
-    ) -> None:
-        while (fingerprint := read_fingerprint(signed.certificate)) not in trusted.admin_fingerprints:
-            if roster.is_epoch_start:
-                self._verify_epoch_start(signed)
-                return
-            error = SignatureError(f"roster {roster.number} is not signed by an admin of the roster before it")
-            if roster.parent is None or roster.number <= trusted.number + 1:
-                raise error
-            signed = decode_object(await fetch_blob(BlobKind.CHAIN, roster.parent), Signed)
-            parent, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
-            is_authorized = fingerprint in TrustedRoster.from_roster(parent).admin_fingerprints
-            if not is_authorized or parent.number >= roster.number:
-                raise error
-            roster = parent
-
-    def _verify_epoch_start(self, signed: Signed) -> None:
+    def _verify_quorum(self, signed: Signed, body_type: type[T], quorum: Quorum) -> T:
         try:
-            validate_roster_change(None, None, signed, self._verifier)
-        except RefusalError as error:
-            raise SignatureError(error.message) from error
+            return self._verifier.verify_quorum(signed, body_type, quorum)
+        except MissingQuorumError as error:
+            raise UnavailableError(f"{error}; upgrade the replicas before their clients") from error

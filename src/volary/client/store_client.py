@@ -11,25 +11,35 @@ import itertools
 import math
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote
 
 import msgspec
 
+from volary.client.blob_buffers import BlobBuffers
 from volary.client.failover import ReplicaSet
 from volary.client.heads import (
     ForkError,
     VerifiedHead,
-    check_nonce,
     check_successor,
     check_update_id,
     verify_head_response,
 )
 from volary.client.replica_list import ReplicaList, check_replica_url
-from volary.client.responses import decode_json, decode_manifest_page, encode_query
-from volary.client.roster_trust import FetchBlob, RosterTrust
+from volary.client.responses import (
+    MAX_DOCUMENT_SIZE,
+    MAX_MESSAGE_SIZE,
+    MAX_RESPONSE_SIZE,
+    check_nonce,
+    decode_json,
+    decode_manifest_page,
+    encode_query,
+)
+from volary.client.roster_trust import ROSTER_QUERY_TIMEOUT_SECONDS, FetchBlob, RosterTrust
 from volary.client.storage_nodes import Admissions, StorageEndpoints
+from volary.client.transfer_meter import exclude_from_race
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
@@ -41,7 +51,7 @@ from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.attribution import VersionUpdates
 from volary.protocol.blobs import BlobKind, verify_blob
-from volary.protocol.chain import Manifest, Snapshot
+from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReset
@@ -64,11 +74,12 @@ from volary.protocol.statements import (
     ModelCertificate,
     ModelStatement,
     OutcomeStatement,
+    ReportsStatement,
     StateStatement,
 )
 from volary.protocol.storage import ADMISSION_HOLD_SECONDS, REGISTRATIONS_PATH, Registration, RegistrationResult
 from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
-from volary.protocol.verification import VerificationReports
+from volary.protocol.verification import VerificationReport, VerificationReports, compute_reports_hash
 from volary.retry import SYSTEM_RANDOM
 
 T = TypeVar("T")
@@ -76,12 +87,13 @@ Fresh = TypeVar("Fresh", OutcomeStatement, StateStatement)
 
 POLL_SECONDS = 5.0
 """A paused replica hides a new head for this long plus the stall timeout."""
-ROSTER_QUERY_TIMEOUT_SECONDS = 120.0
-"""Ends a response that trickles. The slowest link carries the largest consortium's roster in less."""
+ROSTER_PROOF_SECONDS = 30.0
+"""`follow_roster` then needs a quorum's proof again, so no replica can hide a revocation for longer."""
 FRESHNESS_INTERVAL_SECONDS = 60.0
 """A poll then needs a quorum's proof that its head and outcome are current, so no replica can hide news for longer."""
 
 _SLOW_CALL_SECONDS = 5.0
+_MAX_COMPRESSED_CHUNK_SIZE = 5 * CHUNK_VALUE_COUNT
 
 
 class _StatusDocument(msgspec.Struct, frozen=True):
@@ -101,10 +113,11 @@ class StoreClient:
         self.witness = witness or Witness()
         self.verifier = Verifier(config.credentials.authority_certificate, config.chain_id)
         self._configured_urls = set(map(check_replica_url, config.replica_urls))
-        self.replicas = ReplicaSet(self._configured_urls)
+        self.replicas = ReplicaSet(self._configured_urls, leaves_busy_urls=True)
         self.storage = StorageEndpoints()
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
+        self._roster_proof_time = -math.inf
         self._context = create_client_context(config.credentials)
         self._expiry = ExpiryMonitor(config.credentials)
         self._witnessed_failure_count = -1
@@ -116,9 +129,7 @@ class StoreClient:
         self.allows_update_loss = False
         """`put_roster` may then revoke storage nodes that hold the last copy of a pending update."""
         self._signer = Signer(config.credentials)
-        self._trust = RosterTrust(
-            self.verifier, self._read_path, lambda: self.replicas.urls, config.credentials.certificate
-        )
+        self._trust = RosterTrust(self.verifier, self._read_path, lambda: self.replicas.urls, config.credentials)
         self._replica_list = ReplicaList()
         self._cached_manifest = b""
         self._fresh_head_time = -math.inf
@@ -186,7 +197,7 @@ class StoreClient:
                 admissions.get_waited_seconds(),
             )
             request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
-            request.server_fingerprints = self.replica_list.fingerprints
+            request.server_fingerprints, request.max_size = self.replica_list.fingerprints, MAX_MESSAGE_SIZE
             request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
             request.body_offset = offset
             if is_storage:
@@ -221,7 +232,9 @@ class StoreClient:
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
         async def send_padding(url: str, padding_size: int) -> None:
-            request = Request("POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0)
+            request = _create_request(
+                "POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0
+            )
             transport = self._storage_transport if url in self.storage.nodes.urls else self._transport
             await transport.send_request(url, request, self.replicas.get_abort_timeout())
 
@@ -240,7 +253,7 @@ class StoreClient:
 
     async def register_updates(self, registrations: list[Registration], rotation: int) -> list[RegistrationResult]:
         """For a storage node. The acknowledgements are not verified: their trainers do that."""
-        request = Request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
+        request = _create_request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
 
         async def attempt(url: str, stall_timeout: float) -> list[RegistrationResult]:
             body = await self._transport.send_request(url, request, stall_timeout)
@@ -302,7 +315,7 @@ class StoreClient:
                 nonce=secrets.token_hex(16) if needs_nonce else "",
                 cached_head=compute_hash(cached_head.body) if cached_head else None,
             )
-            request = Request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
+            request = _create_request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
             request.server_fingerprints = server_fingerprints
             await self._present_witness_if_due(url, stall_timeout)
             body = await self._transport.send_request(url, request, stall_timeout)
@@ -327,12 +340,30 @@ class StoreClient:
             raise result
         return result
 
-    async def get_manifests(self, first: int, last: int) -> list[bytes]:
+    async def get_manifests(self, first: int, last: int, child: Manifest | None = None) -> list[bytes]:
         """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next.
 
-        A number that a restore has skipped has none.
+        A number that a restore has skipped has none. Without the verified `child` that follows `last`, they are one
+        replica's word. With it, a replica whose manifests do not lead to `child` has the error ForkError.
         """
-        return [encoded async for page in self.iterate_manifests(first, last) for encoded in page]
+        if child is None:
+            return [encoded async for page in self.iterate_manifests(first, last) for encoded in page]
+        manifests_by_url: defaultdict[str, list[bytes]] = defaultdict(list)
+
+        async def attempt(url: str, stall_timeout: float) -> list[bytes]:
+            manifests = manifests_by_url[url]  # A rate limit may have ended the previous attempt.
+            while (next_version := decode_object(manifests[-1], Manifest).version + 1 if manifests else first) <= last:
+                page_end = min(last, next_version + MAX_MANIFESTS_PER_REQUEST - 1)
+                parent_hash = compute_hash(manifests[-1]) if manifests else None
+                manifests += await self._read_manifest_page(url, stall_timeout, next_version, page_end, parent_hash)
+            del manifests_by_url[url]
+            if next_version > last + 1 and manifests.pop() != encode_object(child):
+                raise ForkError(f"the manifest after the skipped number {last} is not an ancestor of the head")
+            if manifests and compute_hash(manifests[-1]) != child.parent:
+                raise ForkError(f"the manifest of version {last} is not an ancestor of the head")
+            return manifests
+
+        return await self.replicas.call_any(attempt, self.timeout, lambda: sum(map(len, manifests_by_url.values())))
 
     async def iterate_manifests(
         self, first: int, last: int, page_size: int = MAX_MANIFESTS_PER_REQUEST
@@ -340,19 +371,23 @@ class StoreClient:
         """Like `get_manifests`, in pages that are not empty."""
         parent_hash = None
         while first <= last:
-            page = await self._get_manifest_page(first, min(last, first + page_size - 1), parent_hash)
+            page_end = min(last, first + page_size - 1)
+            read_page = functools.partial(self._read_manifest_page, first=first, last=page_end, parent_hash=parent_hash)
+            page = await self.replicas.call_any(read_page, self.timeout)
             first, parent_hash = decode_object(page[-1], Manifest).version + 1, compute_hash(page[-1])
             if page := page if first <= last + 1 else page[:-1]:
                 yield page
 
     async def get_blob(self, kind: BlobKind, name: str, received: bytearray | None = None) -> bytes:
         """Download and verify a blob. `received` holds the bytes transferred, so that a later call resumes."""
-        partial = bytearray() if received is None else received
+        buffers = BlobBuffers(bytearray() if received is None else received)
         is_compressed = kind is BlobKind.CHUNK
-        query = "?is_compressed=true" if is_compressed else ""
-        request = Request("GET", f"/v1/blobs/{kind}/{quote(name, safe='')}{query}", received=partial)
+        path = f"/v1/blobs/{kind}/{quote(name, safe='')}" + ("?is_compressed=true" if is_compressed else "")
+        max_size = _MAX_COMPRESSED_CHUNK_SIZE if is_compressed else MAX_RESPONSE_SIZE
 
         async def attempt(url: str, stall_timeout: float, transport: Transport | None = None) -> bytes:
+            request = Request("GET", path, received=buffers.get_buffer(url), max_size=max_size)
+            is_resumed = bool(request.received)
             try:
                 data = await (transport or self._transport).send_request(url, request, stall_timeout)
                 if is_compressed:
@@ -360,17 +395,22 @@ class StoreClient:
                 verify_blob(kind, name, data)
             except (IntegrityError, RefusalError) as error:
                 if isinstance(error, IntegrityError) or error.reason is Reason.BAD_REQUEST:
-                    partial.clear()
+                    buffers.discard_buffer(url)
+                    if is_resumed:  # The false bytes may be another server's.
+                        return await attempt(url, stall_timeout, transport)
                 raise
             return data
 
-        if kind in (BlobKind.DELTA, BlobKind.CHUNK) and self._signer.identity.role is not Role.STORAGE:
-            storage_attempt = functools.partial(attempt, transport=self._storage_transport)
-            if (data := await self.storage.call_any(storage_attempt, self.timeout, partial.__len__)) is not None:
-                return data
-        # Payloads arrive faster than one replica's `download_bytes_per_second`, so every replica serves a share.
-        rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
-        return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
+        try:
+            if kind in (BlobKind.DELTA, BlobKind.CHUNK) and self._signer.identity.role is not Role.STORAGE:
+                storage_attempt = functools.partial(attempt, transport=self._storage_transport)
+                if (data := await self.storage.call_any(storage_attempt, self.timeout, buffers.get_size)) is not None:
+                    return data
+            # Payloads arrive faster than one replica's `download_bytes_per_second`, so every replica serves a share.
+            rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
+            return await self.replicas.call_any(attempt, self.timeout, buffers.get_size, rotation=rotation)
+        finally:
+            buffers.save_longest()
 
     async def get_update_copies(self, update_id: str) -> list[bytes | None]:
         """Return each replica's envelope, or None if it answers with none. Copies can differ in their signature.
@@ -391,8 +431,13 @@ class StoreClient:
         roster, _ = await self.get_roster()
         return await asyncio.gather(*map(read_copy, roster.select_members(Role.REPLICA).values()))
 
-    async def get_snapshot(self, version: int) -> Snapshot:
-        """Return the newest snapshot from which `version` can be rebuilt."""
+    async def get_snapshot(
+        self, version: int, check_origin: Callable[[ModelStatement], Awaitable[None]] | None = None
+    ) -> Snapshot:
+        """Return a certified snapshot up to `version`. A replica chooses it, so `version` may not derive from it.
+
+        If `check_origin` raises IntegrityError, the next replica is asked.
+        """
         path = f"/v1/snapshots/{version}?needs_quorum=true"
 
         async def attempt(url: str, _: float) -> Snapshot:
@@ -403,6 +448,9 @@ class StoreClient:
                 raise IntegrityError(f"the certificate is not that of the snapshot of version {snapshot.version}")
             if snapshot.version > version:
                 raise IntegrityError(f"the snapshot has version {snapshot.version}, expected at most {version}")
+            if check_origin is not None:
+                with exclude_from_race():
+                    await check_origin(statement)
             return snapshot
 
         return await self.replicas.call_any(attempt, self.timeout)
@@ -411,7 +459,7 @@ class StoreClient:
         """Return a quorum's statement that the version of `manifest` has the parameters with `model_hash`."""
         epoch, manifest_hash = (await self.poll_head()).head.epoch, compute_hash(encode_object(manifest))
         statement = ModelStatement(epoch, manifest.genesis_hash, manifest.version, manifest_hash, model_hash)
-        request = Request("POST", "/v1/model-certificates", msgspec.json.encode(statement))
+        request = _create_request("POST", "/v1/model-certificates", msgspec.json.encode(statement))
 
         async def attempt(url: str, stall_timeout: float) -> ModelCertificate:
             await self._trust.fetch_roster(url)
@@ -425,27 +473,30 @@ class StoreClient:
         return await self.replicas.call_any(attempt, self.timeout)
 
     async def get_roster(self) -> tuple[Roster, Signed]:
-        """Return one replica's roster, verified to be signed by an admin, and its signed form.
-
-        It needs no quorum certificate, so that an admin can remove a new replica that never started.
-        """
+        """Return the roster that a quorum confirms after this call began, and its signed form."""
         return await self.replicas.call_any(lambda url, _: self._trust.fetch_roster(url), self.timeout)
 
     async def follow_roster(self, roster_hash: str, fetch_blob: FetchBlob | None = None) -> None:
-        """Add and remove replicas as the roster `roster_hash` does. A long-running client calls it after each poll."""
-        if roster_hash == self._roster_hash:
-            return
-        fetch_blob, signed = fetch_blob or self.get_blob, self._trust.signed_roster
-        if signed is None or compute_roster_hash(signed) != roster_hash:
-            signed = decode_object(await fetch_blob(BlobKind.CHAIN, roster_hash), Signed)
-        roster = await self._trust.adopt_roster(signed, fetch_blob)
+        """Add and remove replicas as the current roster does. `roster_hash` is a poll's hint that it has changed.
+
+        A long-running client calls it after each poll.
+        """
+        start_time = time.monotonic()
+        if roster_hash != self._roster_hash or start_time - self._roster_proof_time >= ROSTER_PROOF_SECONDS:
+            current = await self.replicas.call_any(
+                lambda url, _: self._trust.fetch_roster(url, fetch_blob), self.timeout
+            )
+            await self._apply_roster(*current)
+            self._roster_proof_time = start_time
+
+    async def _apply_roster(self, roster: Roster, signed: Signed) -> None:
         if superseded := self._trust.superseded_roster:
             with contextlib.suppress(RefusalError):
                 await self._call(
-                    Request("PUT", "/v1/lost-rosters", msgspec.json.encode(superseded), _SLOW_CALL_SECONDS)
+                    _create_request("PUT", "/v1/lost-rosters", msgspec.json.encode(superseded), _SLOW_CALL_SECONDS)
                 )
             self._trust.superseded_roster = None
-        self._roster_hash = roster_hash
+        self._roster_hash = compute_roster_hash(signed)
         if self.roster is not None and roster.number < min(self.roster.number, self.replica_list.roster_number):
             return
         self.roster = roster
@@ -469,7 +520,8 @@ class StoreClient:
 
         async def follow_replica(url: str) -> None:
             response = decode_json(await self._read_path(url, "/v1/head"), HeadResponse)
-            await self.follow_roster(response.roster_hash, self._trust.create_blob_reader(url))
+            if response.roster_hash != self._roster_hash:
+                await self._apply_roster(*await self._trust.fetch_roster(url))
 
         async def query_next_replica() -> None:
             for endpoint in endpoints:
@@ -481,7 +533,7 @@ class StoreClient:
 
     async def put_roster(self, signed: Signed) -> None:
         path = "/v1/roster?allows_update_loss=true" if self.allows_update_loss else "/v1/roster"
-        request = Request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        request = _create_request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
         if self._trust.trusted is None:
             await self.get_roster()
         if self._trust.trusted is not None and self._trust.trusted.quorum.threshold == 1:
@@ -509,16 +561,20 @@ class StoreClient:
         async def is_pinned(state: StateStatement) -> bool:
             return version in (0, *state.pins)
 
-        await self._apply_change(Request("PUT", f"/v1/pins/{version}", wait_seconds=_SLOW_CALL_SECONDS), is_pinned)
+        await self._apply_change(
+            _create_request("PUT", f"/v1/pins/{version}", wait_seconds=_SLOW_CALL_SECONDS), is_pinned
+        )
 
     async def unpin_version(self, version: int) -> None:
         async def is_unpinned(state: StateStatement) -> bool:
             return version not in state.pins
 
-        await self._apply_change(Request("DELETE", f"/v1/pins/{version}"), is_unpinned)
+        await self._apply_change(_create_request("DELETE", f"/v1/pins/{version}"), is_unpinned)
 
     async def send_evaluation_report(self, report: Signed) -> EvaluationReceipt:
-        return await self._call_json(Request("POST", "/v1/evaluation", msgspec.json.encode(report)), EvaluationReceipt)
+        return await self._call_json(
+            _create_request("POST", "/v1/evaluation", msgspec.json.encode(report)), EvaluationReceipt
+        )
 
     async def reset_evaluation(self) -> None:
         head_version = (await self.poll_head()).head.version
@@ -527,10 +583,12 @@ class StoreClient:
             return state.evaluation_reset_version >= head_version
 
         body = msgspec.json.encode(self._signer.sign(EvaluationReset(head_version), self.verifier.chain_id))
-        await self._apply_change(Request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
+        await self._apply_change(_create_request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
 
     async def get_version_updates(self, version: int) -> VersionUpdates:
-        return await self._call_json(Request("GET", f"/v1/versions/{version}/updates"), VersionUpdates)
+        return await self._call_json(
+            Request("GET", f"/v1/versions/{version}/updates", max_size=MAX_DOCUMENT_SIZE), VersionUpdates
+        )
 
     async def get_record_block(self, version: int) -> bytes | None:
         """Return the unverified block with the record of `version`, or None unless the replica has archived it."""
@@ -542,19 +600,41 @@ class StoreClient:
             return None
 
     async def get_verification_reports(self) -> VerificationReports:
-        return await self._call_json(Request("GET", "/v1/verifications"), VerificationReports)
+        """Return the reports and the lost numbers, as a quorum confirms them after this call began."""
+        return await self.replicas.call_any(lambda url, _: self._read_reports(url), self.timeout)
 
     async def put_verification_report(self, signed: Signed) -> None:
-        await self._call(Request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
+        """Return once a quorum holds `signed`, or a later report of its signer."""
+        request = _create_request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+
+        async def attempt(url: str, stall_timeout: float) -> None:
+            await self._transport.send_request(url, request, stall_timeout)
+            number = decode_object(signed.body, VerificationReport).number
+            saved = (await self._read_reports(url)).reports.get(self._signer.identity.member_id)
+            if saved != signed and (saved is None or decode_object(saved.body, VerificationReport).number <= number):
+                raise UnavailableError(f"a quorum of the replicas does not confirm report {number}")
+
+        await self.replicas.call_any(attempt, self.timeout)
 
     async def request_rollback(self, request: RollbackRequest) -> int:
         """Return the version that will restore `request.version`. The replica first rebuilds that model."""
         body = msgspec.json.encode(request)
-        return await self._call_json(Request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS), int)
+        return await self._call_json(_create_request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS), int)
 
     async def get_status(self) -> Status:
         """Return the status of a replica that has a quorum and has caught up, if any such replica answers."""
         return (await self._query_status("/v1/status", lambda body: decode_json(body, Status)))[0]
+
+    async def list_statuses(self, timeout: float) -> list[Status]:
+        """Return the status of each URL that answers within `timeout`."""
+
+        async def read_status(url: str) -> Status | None:
+            with contextlib.suppress(VolaryError, TimeoutError):
+                body = await asyncio.wait_for(self._read_path(url, "/v1/status", MAX_DOCUMENT_SIZE), timeout)
+                return decode_json(body, Status)
+            return None
+
+        return list(filter(None, await asyncio.gather(*map(read_status, self.replicas.urls))))
 
     async def get_dashboard(self) -> bytes:
         """Return the JSON document behind the dashboard. The replica is chosen as in `get_status`."""
@@ -562,15 +642,16 @@ class StoreClient:
 
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
-        await self._call(Request("POST", "/v1/witness", msgspec.json.encode(witness or self.witness)))
+        await self._call(_create_request("POST", "/v1/witness", msgspec.json.encode(witness or self.witness)))
 
     async def _call(self, request: Request) -> bytes:
         return await self.replicas.call_any(
             lambda url, stall_timeout: self._transport.send_request(url, request, stall_timeout), self.timeout
         )
 
-    async def _read_path(self, url: str, path: str) -> bytes:
-        return await self._transport.send_request(url, Request("GET", path), self.replicas.get_abort_timeout())
+    async def _read_path(self, url: str, path: str, max_size: int = MAX_MESSAGE_SIZE) -> bytes:
+        request = Request("GET", path, max_size=max_size)
+        return await self._transport.send_request(url, request, self.replicas.get_abort_timeout())
 
     async def _read_fresh_statement(self, url: str, path: str, body_type: type[Fresh], min_version: int = 0) -> Fresh:
         query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16), min_version=min_version)
@@ -581,6 +662,17 @@ class StoreClient:
 
     async def _read_state(self, url: str) -> StateStatement:
         return await self._read_fresh_statement(url, "/v1/state", StateStatement)
+
+    async def _read_reports(self, url: str) -> VerificationReports:
+        query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16))
+        body = await self._read_path(url, f"/v1/verifications?{encode_query(query)}", MAX_DOCUMENT_SIZE)
+        if (response := decode_json(body, VerificationReports)).statement is None:
+            raise UnavailableError("the reports have no certificate; upgrade the replicas before their clients")
+        statement = await self._trust.verify_statement(response.statement, ReportsStatement, url)
+        check_nonce(statement.nonce, query.nonce)
+        if statement.reports_hash != compute_reports_hash(response.reports):
+            raise IntegrityError("the certificate is not that of the verification reports")
+        return msgspec.structs.replace(response, lost_versions=statement.lost_versions)
 
     async def _apply_change(self, request: Request, is_applied: Callable[[StateStatement], Awaitable[bool]]) -> None:
         """Send an admin's idempotent `request` to one replica after another, until a quorum confirms its effect."""
@@ -594,34 +686,39 @@ class StoreClient:
 
     async def _query_status(self, path: str, decode_status: Callable[[bytes], Status]) -> tuple[Status, bytes]:
         async def attempt(url: str, stall_timeout: float) -> tuple[Status, bytes]:
-            body = await self._transport.send_request(url, Request("GET", path, wait_seconds=1.0), stall_timeout)
+            body = await self._transport.send_request(
+                url, Request("GET", path, wait_seconds=1.0, max_size=MAX_DOCUMENT_SIZE), stall_timeout
+            )
             return decode_status(body), body
 
         return await self.replicas.call_preferred(attempt, lambda result: _rank_status(result[0]), self.timeout)
 
     async def _call_json(self, request: Request, response_type: type[T]) -> T:
-        return decode_json(await self._call(request), response_type)
-
-    async def _get_manifest_page(self, first: int, last: int, parent_hash: str | None) -> list[bytes]:
-        request = Request("GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true")
-
-        async def attempt(url: str, stall_timeout: float) -> list[bytes]:
-            page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
-            if not 0 < len(page) <= last - first + 1:
-                raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
-            version, expected_parent = first, parent_hash
-            for encoded in page:
-                manifest = decode_object(encoded, Manifest)
-                if (
-                    version > last
-                    or not manifest.can_have_number(version)
-                    or expected_parent not in (None, manifest.parent)
-                ):
-                    raise IntegrityError(f"manifest of version {version} does not continue the chain")
-                version, expected_parent = manifest.version + 1, compute_hash(encoded)
-            return page
+        async def attempt(url: str, stall_timeout: float) -> T:
+            return decode_json(await self._transport.send_request(url, request, stall_timeout), response_type)
 
         return await self.replicas.call_any(attempt, self.timeout)
+
+    async def _read_manifest_page(
+        self, url: str, stall_timeout: float, first: int, last: int, parent_hash: str | None
+    ) -> list[bytes]:
+        request = Request(
+            "GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true", max_size=MAX_MESSAGE_SIZE
+        )
+        page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
+        if not 0 < len(page) <= last - first + 1:
+            raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
+        version, expected_parent = first, parent_hash
+        for encoded in page:
+            manifest = decode_object(encoded, Manifest)
+            if (
+                version > last
+                or not manifest.can_have_number(version)
+                or expected_parent not in (None, manifest.parent)
+            ):
+                raise IntegrityError(f"manifest of version {version} does not continue the chain")
+            version, expected_parent = manifest.version + 1, compute_hash(encoded)
+        return page
 
     async def _present_witness_if_due(self, url: str, stall_timeout: float) -> None:
         """Present the witness before the first poll or submit, and before the first one after any failure."""
@@ -632,7 +729,7 @@ class StoreClient:
 
     async def _send_witness(self, url: str, stall_timeout: float) -> None:
         if self.witness.head or self.witness.acknowledgement:
-            request = Request("POST", "/v1/witness", msgspec.json.encode(self.witness))
+            request = _create_request("POST", "/v1/witness", msgspec.json.encode(self.witness))
             await self._transport.send_request(url, request, stall_timeout)
 
     async def _report_fork(self, url: str, stall_timeout: float) -> None:
@@ -660,5 +757,10 @@ class StoreClient:
         return verified
 
 
+def _create_request(method: str, path: str, body: bytes | None = None, wait_seconds: float = 0.0) -> Request:
+    """For a response that does not grow with the store."""
+    return Request(method, path, body, wait_seconds, max_size=MAX_MESSAGE_SIZE)
+
+
 def _rank_status(status: Status) -> float:
-    return 0.0 if status.is_current else status.age_seconds or math.inf
+    return 0.0 if status.is_current else abs(status.age_seconds or math.inf)

@@ -3,6 +3,7 @@
 import contextlib
 import contextvars
 import math
+import time
 from collections.abc import Callable, Iterator
 
 SILENCE_SECONDS = 0.3
@@ -27,6 +28,9 @@ class TransferMeter:
         """Of a request body that a proxy has accepted. It sends all of it, even after a cancellation."""
         self.poll_count = 0
         """The answered polls of such a body's progress, which the proxy hides from the kernel."""
+
+    def is_holding(self) -> bool:
+        return self.hold_end > time.monotonic()
 
     def get_size(self) -> int:
         return self.finished_size + self.get_current_size()

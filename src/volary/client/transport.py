@@ -1,7 +1,8 @@
-"""HTTPS requests that time out on lack of progress, not on duration."""
+"""HTTPS requests that time out on lack of progress. Only bytes of the two bodies extend a request's deadline."""
 
 import asyncio
 import contextlib
+import operator
 import socket
 import ssl
 import struct
@@ -26,8 +27,13 @@ from volary.protocol.messages import CHAIN_HEADER, HOLD_HEADER, Refusal, UploadP
 STALL_TIMEOUT_SECONDS = 2.0
 MIN_RESUMABLE_SIZE = 2**16
 """Sending a smaller request body again costs less than the round trip that resumes it."""
+MAX_IDLE_SECONDS = 120.0
+"""With MIN_BYTES_PER_SECOND, it ends a request that interim responses or a trickle keep alive."""
+MIN_BYTES_PER_SECOND = 250
 
 _SAMPLES_PER_TIMEOUT = 4
+_MAX_FRAMING_SIZE = 2**15
+"""Received bytes beyond the body that count as progress: the header, an unfinished TLS record, interim responses."""
 _MIN_HANDSHAKE_QUEUE_SECONDS = 0.4
 """A busy replica closes a connection later than this, and a TCP proxy in front of a stopped one sooner."""
 _TCP_INFO = struct.Struct("=24xI40xI48xQQ")
@@ -54,10 +60,7 @@ class Request:
     wait_seconds: float = 0.0
     """How long the server may hold the request before the stall timeout starts."""
     received: bytearray | None = None
-    """The part of the response body that earlier attempts received. The request resumes after it and extends it.
-
-    Concurrent attempts may share it, since each writes the same bytes at the same offsets.
-    """
+    """The part of the response body that earlier attempts received. The request resumes after it and extends it."""
     max_size: int = MAX_RESPONSE_SIZE
     server_fingerprints: Collection[str] = ()
     """Unless it is empty, the request is sent only to a server with one of these certificates."""
@@ -87,7 +90,10 @@ class _Watchdog:
         self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
         self._progress: tuple[int, int, int] | None = None
         self._idle_sample_count = 0
-        self._initial_byte_count = self._byte_count = 0
+        self._initial_counts = self._counts = 0, 0
+        """The bytes that the connection has sent and received."""
+        self._body_size = len(request.body or b"")
+        self._seconds, self._max_idle_seconds = 0.0, max(MAX_IDLE_SECONDS, 2 * stall_timeout)
         self._is_acknowledgement_due = False
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(self._interval, self._sample_progress)
@@ -97,38 +103,46 @@ class _Watchdog:
 
     def attach_connection(self, connection: Connection) -> None:
         self.connection, self.is_connected = connection, True
-        self._initial_byte_count = self._read_byte_count()
+        self._initial_counts = self._read_counts()
         if self._wait_seconds:
             self.meter.hold_end = time.monotonic() + self._wait_seconds
             self._timer.cancel()
             self._timer = self._loop.call_later(self._wait_seconds, self._sample_progress)
 
     def get_transferred_size(self) -> int:
-        sent_size = self._read_byte_count() - self._initial_byte_count
-        return self.reported_size if self.meter.buffered_size else max(self.parser.received_size, sent_size)
+        return self.reported_size if self.meter.buffered_size else max(self.parser.received_size, self._count_bytes())
 
     def is_silent(self) -> bool:
-        has_no_progress = self.parser.received_size == 0 and self._read_byte_count() == self._initial_byte_count
+        has_no_progress = self.parser.received_size == 0 and self._count_bytes() == 0
         return not self.is_connected or (has_no_progress and self._is_acknowledgement_due)
 
     def cancel_timer(self) -> None:
         self._timer.cancel()
 
-    def _read_byte_count(self) -> int:
+    def _count_bytes(self) -> int:
+        """Return the bytes that this request has transferred, without framing beyond `_MAX_FRAMING_SIZE`."""
+        sent_size, received_size = map(operator.sub, self._read_counts(), self._initial_counts)
+        max_received_size = self.parser.received_size * 9 // 8 + _MAX_FRAMING_SIZE
+        return int(min(sent_size, self._body_size * 9 // 8 + _MAX_FRAMING_SIZE) + min(received_size, max_received_size))
+
+    def _read_counts(self) -> tuple[int, int]:
         if hasattr(socket, "TCP_INFO") and self.connection is not None:
             with contextlib.suppress(OSError, struct.error):
                 info = self.connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-                unacknowledged_count, round_trip_microseconds, *byte_counts = _TCP_INFO.unpack(info)
-                self._byte_count = sum(byte_counts)
+                unacknowledged_count, round_trip_microseconds, sent_size, received_size = _TCP_INFO.unpack(info)
+                self._counts = sent_size, received_size
                 is_round_trip_short = round_trip_microseconds / 1e6 < SILENCE_SECONDS / 2
                 self._is_acknowledgement_due = unacknowledged_count > 0 and is_round_trip_short
-        return self._byte_count
+        return self._counts
 
     def _sample_progress(self) -> None:
-        progress = (self.parser.received_size, self._read_byte_count(), self.reported_size)
+        progress = (self.parser.received_size, self._count_bytes(), self.reported_size)
         self._idle_sample_count = self._idle_sample_count + 1 if progress == self._progress else 0
         self._progress = progress
-        if self._idle_sample_count < _SAMPLES_PER_TIMEOUT:
+        self._seconds += self._interval
+        body_size = self.parser.received_size + min(self._body_size, self._counts[0] - self._initial_counts[0])
+        is_overdue = self._seconds > self._max_idle_seconds + body_size / MIN_BYTES_PER_SECOND
+        if self._idle_sample_count < _SAMPLES_PER_TIMEOUT and not is_overdue:
             self._timer = self._loop.call_later(self._interval, self._sample_progress)
         elif not self._timeout.expired():
             self._timeout.reschedule(self._loop.time())
@@ -237,13 +251,14 @@ class Transport:
             await asyncio.sleep(_PROGRESS_POLL_SECONDS)
             with contextlib.suppress(VolaryError):
                 progress = decode_json(await self.send_request(url, poll, stall_timeout), UploadProgress)
-                watchdog.reported_size = max(watchdog.reported_size, progress.offset - request.body_offset)
+                reported_size = min(progress.offset - request.body_offset, len(request.body or b""))
+                watchdog.reported_size = max(watchdog.reported_size, reported_size)
                 watchdog.meter.poll_count += 1
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = watchdog.parser.start_offset
         headers = {"Range": f"bytes={offset}-"} if offset else {}
-        if watchdog.meter.is_raced:  # Only the race would end a request that gets interim responses forever.
+        if watchdog.meter.is_raced:  # Only a race tries another server while a request gets interim responses.
             headers[HOLD_HEADER] = str(request.wait_seconds)
         if (chain_id := self._get_chain_id()) is not None:
             headers[CHAIN_HEADER] = quote(chain_id)

@@ -21,7 +21,9 @@ from volary.identity.certificates import (
 from volary.identity.genesis import write_genesis_directory
 from volary.identity.pem import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME, encode_pem
 from volary.identity.roster import check_roster, derive_parameters, parse_url
+from volary.identity.roster_descent import TrustedRoster
 from volary.identity.signatures import Signer
+from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Parameters, Role, Roster
 
@@ -85,9 +87,11 @@ def provision_consortium(
     check_roster(roster)
     admin_id = next(iter(roster.select_members(Role.ADMIN)))
     genesis_directory = directory / "genesis"
-    write_genesis_directory(
-        genesis_directory, "volary", tensors, Signer(credentials[admin_id]).sign(roster), application
-    )
+    signed_roster = Signer(credentials[admin_id]).sign(roster)
+    write_genesis_directory(genesis_directory, "volary", tensors, signed_roster, application)
+    # A member without a file of its own starts from the rosters beside the authority's certificate.
+    roster_path = (directory / AUTHORITY_CERTIFICATE_NAME).with_suffix(".roster")
+    _write_private_file(roster_path, encode_object(TrustedRoster.from_signed(signed_roster)))
     return Consortium(directory, credentials, genesis_directory, admin_id, roster)
 
 

@@ -178,7 +178,7 @@ async def _can_continue(client: StoreClient, position: AuditPosition, head: Veri
         client, head, manifest.version, manifest_hash
     ):
         return True
-    if subtract_ranges([(manifest.version, manifest.version)], head.response.lost_versions):
+    if subtract_ranges([(manifest.version, manifest.version)], (await client.get_verification_reports()).lost_versions):
         message = f"an earlier audit checked this version with hash {manifest_hash}, which is no longer in the chain"
         report.findings.append(Finding(FindingCode.CHAIN_BROKEN, manifest.version, message))
     return False

@@ -6,13 +6,12 @@ from pathlib import Path
 import msgspec
 
 from volary.client.download import LocalModel, Position, download_version
-from volary.client.saved_roster import TrustedRoster
 from volary.client.store_client import StoreClient
 from volary.codec.layout import Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.fraud.scoring.calibration import CALIBRATION_KEY
-from volary.identity.certificates import read_fingerprint
 from volary.identity.quorum import verify_model_certificate
+from volary.identity.roster_descent import TrustedRoster
 from volary.identity.signatures import MissingQuorumError, Verifier
 from volary.model_origin import ADAPTATION_KEY, CONSORTIUM_KEY, HASH_KEY, PARENT_FILE_HASH_KEY, read_model_file
 from volary.operations.model_files import write_version
@@ -64,9 +63,12 @@ def load_earlier_export(path: Path) -> LocalModel | None:
 
 
 def verify_model_file(
-    path: Path, verifier: Verifier, load_roster: Callable[[str], TrustedRoster | None] = lambda _: None
+    path: Path, verifier: Verifier, load_roster: Callable[[str], TrustedRoster | None] | None = None
 ) -> VerifiedOrigin:
-    """`load_roster(chain_id)` returns the caller's saved roster. Without one, any admin-signed roster is accepted."""
+    """`load_roster(chain_id)` returns the saved roster, whose quorum must have signed. None accepts any admin's roster.
+
+    A file cannot prove that a later roster was committed, so the one that it names is never trusted instead.
+    """
     file = read_model_file(path)
     if file.origin is None or file.origin.certificate is None:
         raise InputError(f"{path} has no certificate of its origin; `volary export` from a running store writes one")
@@ -76,15 +78,20 @@ def verify_model_file(
         raise IntegrityError(f"{path}: {error}") from error
     if (statement.hash, statement.model_hash) != (compute_hash(file.origin.manifest), file.origin.model_hash):
         raise IntegrityError(f"{path}: the replicas certified other parameters, those of version {statement.version}")
-    if (trusted := load_roster(file.origin.certificate.roster.chain_id)) is not None:
-        signer = read_fingerprint(file.origin.certificate.roster.certificate)
+    chain_id, trusted = file.origin.certificate.roster.chain_id, None
+    if load_roster is not None:
+        if (trusted := load_roster(chain_id)) is None:
+            raise InputError(
+                f"{path} names the chain_id {chain_id!r}, for which no NAME.roster is saved beside the authority's"
+                " certificate; copy a member's NAME.crt and its roster file there, or pass --ignore-saved-roster"
+            )
         try:
-            if roster.number <= trusted.number or signer not in trusted.admin_fingerprints:
-                verifier.verify_quorum(file.origin.certificate.statement, ModelStatement, trusted.quorum)
+            verifier.verify_quorum(file.origin.certificate.statement, ModelStatement, trusted.quorum)
         except MissingQuorumError as error:
             raise IntegrityError(
                 f"{path} names roster {roster.number}, but in the saved roster {trusted.number}, {error}. If the"
-                " replicas have changed since the export, export it again, or pass --ignore-saved-roster"
+                " replicas have changed, update NAME.roster with `volary consortium show` and export the file again,"
+                " or pass --ignore-saved-roster"
             ) from error
     return VerifiedOrigin(
         consortium=file.metadata[CONSORTIUM_KEY],

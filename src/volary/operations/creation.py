@@ -18,7 +18,7 @@ from volary.identity.certificates import (
 from volary.identity.genesis import write_genesis_directory
 from volary.identity.pem import AUTHORITY_KEY_NAME, encode_pem, load_private_key
 from volary.identity.provisioning import DEFAULT_ADMIN_ID, MemberSpec
-from volary.identity.roster import check_roster
+from volary.identity.roster import check_roster, compute_roster_hash
 from volary.identity.signatures import sign_object
 from volary.operations.model_files import InitialModel
 from volary.operations.node_files import (
@@ -68,13 +68,13 @@ def create_consortium(
         }
         roster = Roster(0, None, parameters, members, requires_certificates=True)
         check_roster(roster)
-        _write_genesis(staging, directory.resolve().name, model, roster, certificates[DEFAULT_ADMIN_ID])
+        roster_hash = _write_genesis(staging, directory.resolve().name, model, roster, certificates[DEFAULT_ADMIN_ID])
         write_file_atomically(staging / AUTHORITY_KEY_NAME, encode_pem(authority.private_key))
         for applicant, spec in specs:
             write_file_atomically(
                 applicant.get_path(".crt"), encode_pem(certificates[spec.member_id]), PUBLIC_FILE_MODE
             )
-            write_node_files(applicant, authority, Chain("", roster, staging / GENESIS_DIRECTORY_NAME))
+            write_node_files(applicant, authority, Chain("", roster, staging / GENESIS_DIRECTORY_NAME, roster_hash))
         staging.replace(directory)
     sync_directory(directory.absolute().parent)
     paths = [applicant.get_path(".toml") for applicant, _ in specs]
@@ -102,7 +102,9 @@ def _list_founders(
 
 def _write_genesis(
     directory: Path, name: str, model: InitialModel, roster: Roster, admin_certificate: x509.Certificate
-) -> None:
+) -> str:
+    """Return the hash of the first roster."""
     admin_key = load_private_key(directory / "admin.key", admin_certificate)
     signed_roster = sign_object(roster, encode_certificate(admin_certificate), admin_key)
     write_genesis_directory(directory / GENESIS_DIRECTORY_NAME, name, model.tensors, signed_roster, model.application)
+    return compute_roster_hash(signed_roster)

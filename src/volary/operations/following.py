@@ -33,6 +33,7 @@ from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
 from volary.model_origin import CONSORTIUM_KEY, HASH_KEY
 from volary.operations.certified_exports import export_certified_version, load_earlier_export
+from volary.operations.status import fetch_mismatches
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
@@ -94,7 +95,7 @@ async def fetch_store_state(client: StoreClient, needs_gain: bool) -> StoreState
     if not (status := await client.get_status()).is_current:
         raise UnavailableError(f"{status.replica} may not know the alarms: {status.explanation}")
     alarms = [str(alarm.kind) for alarm in state.evaluation.active_alarms] + ["mismatch"] * bool(
-        status.mismatched_versions
+        await fetch_mismatches(client)
     )
     version = head.head.version if state.best_version is None else state.best_version
     if state.best_version is not None and not needs_gain:

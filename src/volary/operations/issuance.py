@@ -128,9 +128,9 @@ class Issuance:
         check_roster(roster)
         return self._save_new_certificates(roster, chain_id)
 
-    def write_files(self, roster: Roster, chain_id: str) -> dict[str, Path]:
+    def write_files(self, roster: Roster, chain_id: str, roster_hash: str = "") -> dict[str, Path]:
         """Call once the store has accepted `roster`. Return each applicant's configuration file."""
-        paths, chain = {}, Chain(chain_id, roster, self._directory / get_genesis_name(chain_id))
+        paths, chain = {}, Chain(chain_id, roster, self._directory / get_genesis_name(chain_id), roster_hash)
         for member_id, applicant in self.applicants.items():
             certificate = self._certificates[member_id]
             write_file_atomically(applicant.get_path(_CERTIFICATE_SUFFIX), encode_pem(certificate), PUBLIC_FILE_MODE)

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from volary.client.saved_roster import TrustedRoster, get_roster_path, write_trusted_roster
+from volary.client.saved_roster import get_roster_path, write_trusted_roster
 from volary.configuration import ClientConfig, Credentials, Section, load_config, save_config
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.identity.certificates import (
@@ -35,6 +35,7 @@ from volary.identity.pem import (
     load_signing_request,
 )
 from volary.identity.roster import format_url, parse_url, split_url
+from volary.identity.roster_descent import TrustedRoster
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role, Roster
 from volary.storage.config import StorageConfig
@@ -70,6 +71,7 @@ class Chain:
     chain_id: str
     roster: Roster
     genesis_directory: Path
+    roster_hash: str = ""
 
 
 class _NodeConfig(Section, frozen=True, kw_only=True, forbid_unknown_fields=False):
@@ -171,7 +173,7 @@ def write_node_files(applicant: Applicant, authority: Authority, chain: Chain) -
 
 def write_roster_file(directory: Path, stem: str, chain: Chain) -> None:
     path = get_roster_path(directory / f"{stem}.crt", chain.chain_id)
-    write_trusted_roster(path, TrustedRoster.from_roster(chain.roster))
+    write_trusted_roster(path, TrustedRoster.from_roster(chain.roster, chain.roster_hash))
 
 
 def _get_suffix(chain_id: str) -> str:

@@ -1,15 +1,55 @@
-"""One replica's status, with the figures, the alarms and the best version that a quorum confirms."""
+"""One replica's status, corrected by what a quorum confirms and by what the other replicas report."""
 
 import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from volary.aggregator.reports import authenticate_reports
 from volary.client.store_client import StoreClient
 from volary.protocol.errors import VolaryError
 from volary.protocol.health import assess_health
-from volary.protocol.messages import Status
+from volary.protocol.messages import ReplicaHealth, Status
+from volary.protocol.version_ranges import VersionRanges
 
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
+_OTHER_STATUS_TIMEOUT_SECONDS = 2.0
+
+
+async def fetch_mismatches(client: StoreClient) -> dict[str, VersionRanges]:
+    """Return `Status.mismatched_versions` as a quorum confirms it."""
+    reports = authenticate_reports(client.verifier, (await client.get_verification_reports()).reports)
+    return {member_id: report.mismatched for member_id, report in reports.items() if report.mismatched}
+
+
+async def confirm_status(client: StoreClient, status: Status) -> Status:
+    """Operators take the next replica down once all are `ready`, so no single answer decides a replica's state."""
+    answers = await client.list_statuses(_OTHER_STATUS_TIMEOUT_SECONDS) if len(client.replicas.urls) > 1 else []
+    status = await confirm_evaluation(client, status)
+    if status.is_evaluation_confirmed:
+        answers = [answer for answer in answers if answer.is_current]
+        with contextlib.suppress(VolaryError, TimeoutError):
+            mismatches = await asyncio.wait_for(fetch_mismatches(client), _CONFIRMATION_TIMEOUT_SECONDS)
+            status = replace(status, mismatched_versions=mismatches)
+    elif status.is_current:  # No quorum confirms that it is.
+        status = next((answer for answer in answers if not answer.is_current), status)
+    status = replace(status, replicas=_combine_replicas(status, answers) or status.replicas)
+    return replace(status, health=assess_health(status))
+
+
+def _combine_replicas(status: Status, answers: Sequence[Status]) -> tuple[ReplicaHealth, ...]:
+    """Each replica gets the state that most answers report. In a tie, `ready` loses."""
+    views = [{item.member_id: item for item in answer.replicas} for answer in answers]
+    listed_counts = Counter(member_id for view in views for member_id in view)
+    replicas = []
+    for member_id in dict.fromkeys([*(item.member_id for item in status.replicas), *listed_counts]):
+        if reports := [view[member_id] for view in views if member_id in view]:
+            counts = Counter(report.state for report in reports)
+            if 2 * len(reports) >= len(views):
+                replicas.append(max(reports, key=lambda report: (counts[report.state], report.state != "ready")))
+    return tuple(replicas)
 
 
 async def confirm_evaluation(client: StoreClient, status: Status) -> Status:
@@ -21,5 +61,5 @@ async def confirm_evaluation(client: StoreClient, status: Status) -> Status:
         state = await asyncio.wait_for(client.get_state(), _CONFIRMATION_TIMEOUT_SECONDS)
     except (VolaryError, TimeoutError):
         return status
-    status = replace(status, evaluation=state.evaluation, is_evaluation_confirmed=True)
+    status = replace(status, evaluation=state.evaluation, pinned_versions=state.pins, is_evaluation_confirmed=True)
     return replace(status, health=assess_health(status))

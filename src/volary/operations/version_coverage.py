@@ -72,9 +72,9 @@ class VersionCoverage:
     async def load_reports(self) -> None:
         response = await self._client.get_verification_reports()
         polled = await self._client.poll_head()
-        self._lost_versions = polled.response.lost_versions
+        self._lost_versions = response.lost_versions
         for member_id, stored_report in authenticate_reports(self._client.verifier, response.reports).items():
-            report = await drop_lost_history(self._client, stored_report, polled)
+            report = await drop_lost_history(self._client, stored_report, polled, response.lost_versions)
             manifest = await fetch_encoded_manifest(self._client, report.head_version)
             if compute_hash(manifest) != report.head_hash:
                 message = f"{member_id} verified a chain in which this version has hash {report.head_hash}"

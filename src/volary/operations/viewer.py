@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from volary.client.responses import decode_json
 from volary.client.store_client import StoreClient
-from volary.operations.status import confirm_evaluation
+from volary.operations.status import confirm_status
 from volary.protocol.errors import Reason, RefusalError, VolaryError
 from volary.store.dashboard.routes import DashboardDocument, add_page_routes
 
@@ -22,7 +22,7 @@ async def serve_viewer(client: StoreClient, port: int) -> AsyncIterator[str]:
     async def get_document(_: web.Request) -> bytes:
         try:
             document = decode_json(await client.get_dashboard(), DashboardDocument)
-            return msgspec.json.encode(replace(document, status=await confirm_evaluation(client, document.status)))
+            return msgspec.json.encode(replace(document, status=await confirm_status(client, document.status)))
         except VolaryError as error:
             is_refused = isinstance(error, RefusalError) and error.reason is Reason.NOT_A_MEMBER
             raise (web.HTTPForbidden if is_refused else web.HTTPBadGateway)(text=str(error)) from error

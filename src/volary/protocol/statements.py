@@ -12,6 +12,7 @@ from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.messages import Outcome
 from volary.protocol.roster import Signed
 from volary.protocol.update import Nonce
+from volary.protocol.version_ranges import VersionRanges
 
 
 class OutcomeStatement(msgspec.Struct, frozen=True, tag=True):
@@ -65,6 +66,16 @@ class StateStatement(msgspec.Struct, frozen=True, tag=True):
     @property
     def best_version(self) -> int | None:
         return self.evaluation.best.version if self.evaluation.best else None
+
+
+class ReportsStatement(msgspec.Struct, frozen=True, tag=True):
+    """The part of the ledger that decides an audit: the verification reports, and the numbers that name no model."""
+
+    epoch: int
+    nonce: Nonce
+    reports_hash: Hash
+    """From `compute_reports_hash`."""
+    lost_versions: VersionRanges
 
 
 class CheckpointStatement(msgspec.Struct, frozen=True, tag=True):

@@ -1,10 +1,10 @@
 """Signed statements of which versions a member has recomputed. They outlast the payloads that recomputation needs."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from volary.protocol.encoding import Count, Hash, PositiveCount
+from volary.protocol.encoding import Count, Hash, PositiveCount, compute_hash, encode_object
 from volary.protocol.roster import Role, Signed
 from volary.protocol.version_ranges import VersionRanges, format_ranges, subtract_ranges
 
@@ -40,7 +40,15 @@ class VerificationReports(msgspec.Struct, frozen=True):
     reports: dict[str, Signed]
     """By member ID, for the current members."""
     first_retained_version: int
-    """The payloads of earlier versions are past retention."""
+    """The payloads of earlier versions are past retention. It is one replica's hint."""
+    statement: Signed | None = None
+    """With `needs_quorum`: the `ReportsStatement`."""
+    lost_versions: VersionRanges = ()
+    """Set by the client, from `statement`."""
+
+
+def compute_reports_hash(reports: Mapping[str, Signed]) -> str:
+    return compute_hash(encode_object(sorted(reports.items())))
 
 
 def find_unverified_versions(head_version: int, reports: Iterable[VerificationReport]) -> VersionRanges:

@@ -71,7 +71,7 @@ class SessionConnection:
         is_reduced = self._timer.is_update_reduced(now, shared.upload_seconds)
         return StoreStatus(
             head.head.version,
-            head.response.parameters.max_staleness,
+            (shared.client.roster or head.response).parameters.max_staleness,
             head.response.is_starving and shared.is_work_requested,
             shared.last_outcome,
             rollback_version=head.response.rollback_version,

@@ -209,6 +209,7 @@ class ModelFollower:
                 await self._download_lookahead(head.manifest)
             await self._delete_expired_history()
         except RefusalError as error:
+            self._shared.client.replicas.demote_preferred()  # Its hints have selected the route.
             raise convert_missing_blob(error) from error
 
     def _is_undone(self, head: VerifiedHead) -> bool:
@@ -238,9 +239,8 @@ class ModelFollower:
 
     async def _delete_expired_history(self) -> None:
         if self._history is not None and self._history.needs_deletion:
-            status = await self._shared.client.get_status()
-            best_versions = [status.evaluation.best.version] if status.evaluation.best else []
-            pins = [*status.pinned_versions[-_HISTORY_PIN_COUNT:], *best_versions]
+            state = await self._shared.client.get_state()
+            pins = [*state.pins[-_HISTORY_PIN_COUNT:], *([] if state.best_version is None else [state.best_version])]
             await asyncio.to_thread(self._history.delete_expired, self._shared.head.head.version, pins)
 
     def _record_change(self) -> int | None:

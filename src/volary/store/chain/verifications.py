@@ -9,17 +9,20 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.roster import Role, Signed
+from volary.protocol.statements import ReportsStatement
 from volary.protocol.verification import (
     MAX_REPORT_SIZE,
     VERIFIER_ROLES,
     VerificationReport,
     VerificationReports,
+    compute_reports_hash,
     describe_alarm,
     find_unverified_versions,
 )
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
 from volary.store.ledger.transactions import Ledger
+from volary.store.ledger.view import LedgerView
 
 MAX_VERIFICATION_DELAY_SECONDS = 60.0
 
@@ -34,6 +37,20 @@ def _decode_report(signed: Signed | None) -> VerificationReport | None:
         return None
 
 
+def select_reports(view: LedgerView) -> dict[str, Signed]:
+    """Revoking a member withdraws both its alarms and its confirmations."""
+    return {
+        member_id: signed
+        for member_id, signed in view.verification_reports.items()
+        if (member := view.roster.members.get(member_id)) and member.role in VERIFIER_ROLES and _decode_report(signed)
+    }
+
+
+def describe_reports(view: LedgerView, nonce: str) -> ReportsStatement:
+    reports_hash = compute_reports_hash(select_reports(view))
+    return ReportsStatement(view.control.epoch, nonce, reports_hash, view.get_lost_versions())
+
+
 class Verifications:
     def __init__(self, retained_version_count: int, ledger: Ledger, chain: ChainIndex, verifier: Verifier) -> None:
         self._retained_version_count = retained_version_count
@@ -44,7 +61,11 @@ class Verifications:
     async def read_reports(self) -> VerificationReports:
         view = await self._ledger.refresh()
         first_version = max(1, view.roster.epoch_number, view.head.version + 1 - self._retained_version_count)
-        return VerificationReports(self._select_reports(), first_version)
+        return VerificationReports(select_reports(view), first_version)
+
+    def describe_reports(self, nonce: str) -> ReportsStatement:
+        """Of the reports that `read_reports` has just returned."""
+        return describe_reports(self._ledger.view, nonce)
 
     def get_alarms(self) -> dict[str, VersionRanges]:
         return {key: report.mismatched for key, report in self._decode_reports().items() if report.mismatched}
@@ -97,16 +118,6 @@ class Verifications:
             raise RefusalError(Reason.SIGNATURE_INVALID, f"{sender.member_id} sent a report of {signer.member_id}")
         return report
 
-    def _select_reports(self) -> dict[str, Signed]:
-        """Revoking a member withdraws both its alarms and its confirmations."""
-        view = self._ledger.view
-        return {
-            member_id: signed
-            for member_id, signed in view.verification_reports.items()
-            if (member := view.roster.members.get(member_id))
-            and member.role in VERIFIER_ROLES
-            and _decode_report(signed)
-        }
-
     def _decode_reports(self) -> dict[str, VerificationReport]:
-        return {key: decode_object(signed.body, VerificationReport) for key, signed in self._select_reports().items()}
+        reports = select_reports(self._ledger.view)
+        return {key: decode_object(signed.body, VerificationReport) for key, signed in reports.items()}

@@ -6,6 +6,7 @@ is served only by a replica of the same chain and epoch. A transfer ends on lack
 
 import asyncio
 import contextlib
+import functools
 import logging
 import ssl
 import statistics
@@ -20,7 +21,8 @@ import msgspec
 
 from volary.client.transport import Request, StallError, Transport
 from volary.concurrency import REQUEST_STAGGER_SECONDS, Batcher, cancel_tasks
-from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
+from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.roster_descent import TrustedRoster, verify_descent
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object, encode_object
@@ -102,10 +104,19 @@ class Peers:
         return member.url
 
     async def _request(
-        self, url: str, path: str, body: bytes | None, stall_timeout: float, fingerprints: Collection[str]
+        self,
+        url: str,
+        path: str,
+        body: bytes | None,
+        stall_timeout: float,
+        fingerprints: Collection[str],
+        epoch: int = 0,
     ) -> bytes | None:
-        """POST `body`, or GET without one. Return None on `not_found`. Empty `fingerprints` accept any replica."""
-        query = urlencode({"chain_id": self._chain_id, "epoch": self._membership.roster.epoch_number})
+        """POST `body`, or GET without one. Return None on `not_found`. Empty `fingerprints` accept any replica.
+
+        `epoch` addresses a replica of a later epoch.
+        """
+        query = urlencode({"chain_id": self._chain_id, "epoch": max(epoch, self._membership.roster.epoch_number)})
         target = f"{path}{'&' if '?' in path else '?'}{query}"
         method = "GET" if body is None else "POST"
         request = Request(method, target, body, max_size=sys.maxsize, server_fingerprints=fingerprints)
@@ -246,56 +257,35 @@ class Peers:
     async def discover_roster(
         self, seed_urls: Sequence[str], verifier: Verifier, *, requires_descendant: bool = False
     ) -> None:
-        """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced.
+        """Adopt a descendant of the own roster from any replica: the own one may list replaced certificates.
 
-        Anyone with a revoked replica's key can announce a URL. A roster from there must descend from one that a listed
-        admin has signed, unless this replica knows only the first roster, as after the loss of its disk.
+        It only locates the peers. The ledger's roster replaces it once this replica has a quorum.
+        With `requires_descendant`, the authority's signature on a later epoch does not count as descent.
         """
         membership = self._membership
-        known_urls = {*seed_urls, *map(self._get_url, self.list_peers())}
 
         async def ask_replica(url: str) -> None:
             with contextlib.suppress(UnavailableError, IntegrityError):
                 data = await self._request(url, "/v1/peer/roster", None, _FETCH_STALL_SECONDS, ()) or b""
-                signed = decode_object(data, Signed)
+                signed, own_data = decode_object(data, Signed), membership.data
                 roster, _ = verifier.verify(signed, Roster, Role.ADMIN)
-                if requires_descendant and not await self._descends_from_own_roster(url, roster):
+                is_later_epoch = roster.epoch_number > membership.roster.epoch_number
+                if roster.number <= membership.roster.number or (is_later_epoch and requires_descendant):
                     return
-                is_credible = (
-                    url in known_urls
-                    or membership.roster.number == 0
-                    or await self._has_listed_ancestor(url, signed, verifier)
-                )
-                if is_credible and roster.epoch and roster.epoch_number > membership.roster.epoch_number:
+                read_roster = functools.partial(self._fetch_roster, url, roster.epoch_number)
+                own = TrustedRoster.from_roster(membership.roster, membership.hash)
+                await verify_descent(own, signed, read_roster, verifier)
+                if roster.epoch and is_later_epoch:
                     verifier.verify_epoch(roster.epoch, signed.chain_id)
                     membership.leave_epoch(data)
-                if is_credible and roster.number > membership.roster.number:
+                if membership.data == own_data:
                     membership.adopt_roster(data)
 
-        await asyncio.gather(*map(ask_replica, {*known_urls, *membership.announced_urls.values()}))
+        urls = {*seed_urls, *map(self._get_url, self.list_peers()), *membership.announced_urls.values()}
+        await asyncio.gather(*map(ask_replica, urls))
 
-    async def _fetch_roster(self, url: str, roster_hash: str) -> Signed:
+    async def _fetch_roster(self, url: str, epoch: int, roster_hash: str) -> bytes:
         path = f"/v1/peer/blobs/{BlobKind.CHAIN}/{roster_hash}"
-        data = await self._request(url, path, None, _FETCH_STALL_SECONDS, ()) or b""
+        data = await self._request(url, path, None, _FETCH_STALL_SECONDS, (), epoch) or b""
         verify_blob(BlobKind.CHAIN, roster_hash, data)
-        return decode_object(data, Signed)
-
-    async def _descends_from_own_roster(self, url: str, roster: Roster) -> bool:
-        while roster.number > self._membership.roster.number + 1 and roster.parent is not None:
-            roster = decode_object((await self._fetch_roster(url, roster.parent)).body, Roster)
-        return roster.parent == self._membership.hash
-
-    async def _has_listed_ancestor(self, url: str, signed: Signed, verifier: Verifier) -> bool:
-        """Return whether `signed` follows, by valid signatures, from a newer roster that a listed admin has signed."""
-        roster, admin = verifier.verify(signed, Roster, Role.ADMIN)
-        while roster.number > self._membership.roster.number and roster.parent is not None:
-            fingerprint = read_fingerprint(signed.certificate)
-            if self._membership.has_certificate(admin.member_id, Role.ADMIN, fingerprint):
-                return True
-            signed = await self._fetch_roster(url, roster.parent)
-            roster, parent_admin = verifier.verify(signed, Roster, Role.ADMIN)
-            member = roster.select_members(Role.ADMIN).get(admin.member_id)
-            if member is None or fingerprint not in member.fingerprints:
-                return False
-            admin = parent_admin
-        return False
+        return data

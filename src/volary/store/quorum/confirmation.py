@@ -23,12 +23,14 @@ from volary.protocol.statements import (
     EvaluationStatement,
     ModelStatement,
     OutcomeStatement,
+    ReportsStatement,
     StateStatement,
     StepStatement,
 )
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcome_trees import OutcomeTrees
 from volary.store.chain.outcomes import Outcomes
+from volary.store.chain.verifications import describe_reports
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
 from volary.store.quorum.chain_verifier import ChainVerifier
@@ -164,6 +166,8 @@ class Confirmations:
                 return _to_verdict(statement == catalog.create_statement(statement.epoch))
             case StateStatement():
                 return _to_verdict(statement == describe_state(self.ledger.view, statement.nonce))
+            case ReportsStatement():
+                return _to_verdict(statement == describe_reports(self.ledger.view, statement.nonce))
             case StepStatement():
                 own_hash = await self.wait_for_step(statement.version)
                 return self._check_version(statement) if own_hash is None else _to_verdict(own_hash == statement.hash)

@@ -11,6 +11,7 @@ from volary.protocol.statements import (
     EvaluationStatement,
     ModelStatement,
     OutcomeStatement,
+    ReportsStatement,
     StateStatement,
     StepStatement,
 )
@@ -27,6 +28,7 @@ Statement: TypeAlias = (
     | StateStatement
     | EvaluationStatement
     | CheckpointStatement
+    | ReportsStatement
 )
 
 

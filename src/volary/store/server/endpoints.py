@@ -120,7 +120,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             ),
             archive=replica.archive,
         ),
-        VerificationApi(verifications=replica.verifications),
+        VerificationApi(certifier=replica.certifier, verifications=replica.verifications),
         EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),
         MonitoringApi(reporter=replica.status_reporter, registry=metrics.registry),
         PeerApi(

@@ -1,0 +1,41 @@
+# What a client reads from other members
+
+Signed statements held against a lying replica, but the fields beside them did not. This list was made to find the rest. It covers trainers, commands, aggregators,
+and storage nodes in their role as clients. *Certified*: a quorum signs it. *Checked*: it is compared with something certified, or two replicas must agree.
+*Hint*: a false value costs at most time. *Open*: a false value still misleads.
+
+| Answer | Field | Class | Why |
+|---|---|---|---|
+| Head poll | `head`, `rollback_version`, `nonces` | Certified | With a nonce once a minute |
+| | `manifest`, final `outcome`, `outcome_proof`, `signed_outcome` | Checked | By hash, Merkle path or certificate |
+| | Other `outcome`, `is_payload_missing` | Hint | The trainer asks for a certificate, or sends the same bytes again |
+| | `roster_hash` | Hint | It triggers a read of the certified state |
+| | `parameters`, `pending_count`, `is_starving` | Hint | They set the times of polls and submits. S comes from the roster |
+| | `snapshot_version`, `oldest_version` | Hint | They select among routes, each of which is verified. A failed route demotes the replica |
+| | `lost_versions` | Hint | An intermediate version is not announced or evaluated |
+| | `last_sequence` | Checked | A starting trainer asks two replicas if its state directory differs |
+| Submit | Acknowledgement | Certified | |
+| | `expected` offset, upload progress | Hint | Three offsets for each attempt; progress counts up to the body's size |
+| Any request | Final refusal, its `expected` value | Checked | Two replicas agree. A trainer also asks for the certified outcome |
+| | `not_found`, `not_retained`, invalid bytes | Checked | Half of the URLs agree |
+| | Transient refusal, interim response | Hint | Another replica is asked |
+| State | Pins, evaluation, roster's hash | Certified | With a nonce |
+| Roster | All | Checked | The state names it, and it descends from the trusted one |
+| Outcome | All | Certified | With a nonce |
+| Snapshot | Chunk hashes, version | Certified | The choice of the snapshot is checked against the head's chain |
+| Model certificate | All | Certified | |
+| Blob, block of records, from a replica, node or relay | All | Checked | By hash |
+| Manifests | For a route | Checked | They lead to the head |
+| | A single one, and the pages of an audit | Checked | Two replicas agree, unless only one answers |
+| | Other ranges | Open | `follow` reads earlier rollbacks this way. The aggregator's report is bound to the head before it is signed |
+| Verification reports | `reports`, lost numbers | Certified | With a nonce |
+| | `first_retained_version` | Hint | A version that it hides stays unverified in the verdict. Successive reads ask different replicas |
+| Redacted list of updates | All | Open | The audit of a trainer or observer says that it has not checked them |
+| Rollback request | The new version | Hint | The command then waits for that version's manifest |
+| Pin, unpin, reset, roster change, report | Success | Checked | The certified state must show it |
+| Evaluation receipt | Alarm, best version | Open | Only the trainer's log and `holdout.json` show them |
+| Status | Evaluation, pins, `mismatched_versions` | Certified | In `status`, `dashboard` and `follow`, while a quorum answers |
+| | Replicas' states | Checked | By most URLs |
+| | Counts, rates, explanations, missing copies, `unpin_counts`, `lost_roster_hashes` | Open | They can cause a false warning or audit finding, or hide one |
+| Storage node | Registration results | Hint | The trainer verifies the acknowledgement |
+| | Refusal | Hint | The client goes on to other nodes and to the replicas |
