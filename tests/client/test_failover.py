@@ -275,3 +275,16 @@ async def test_call_does_not_fail_while_a_url_is_untried(error):
         return url
 
     assert await replicas.call_any(attempt, timeout=0.01) == running_url
+
+
+@pytest.mark.parametrize(("answers", "expected"), [(["false", "true", "true"], "true"), ([None, "only", None], "only")])
+async def test_unsigned_answer_needs_two_replicas_unless_only_one_answers(answers, expected):
+    replicas = ReplicaSet(URLS)
+    answer_by_url = {endpoint.url: answer for endpoint, answer in zip(replicas.rank_endpoints(), answers, strict=True)}
+
+    async def attempt(url, stall_timeout):
+        if answer_by_url[url] is None:
+            raise StallError("no progress")
+        return answer_by_url[url]
+
+    assert await replicas.call_confirmed(attempt, timeout=30) == expected

@@ -120,7 +120,7 @@ async def test_address_that_drops_packets_does_not_hide_the_next(tmp_path, monke
 
     async with serve_one_request_per_connection(tmp_path) as (transport, port, _):
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
-            monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_host)
+            monkeypatch.setattr("volary.client.resolver.get_addresses", resolve_host)
             assert await transport.send_request("https://replica.invalid", Request("GET", "/"), 60) == b"ok"
 
 
@@ -132,7 +132,7 @@ async def test_lookup_that_outlasts_a_request_is_shared_and_serves_the_next(tmp_
 
     hosts, may_answer = [], asyncio.Event()
     async with serve_one_request_per_connection(tmp_path) as (transport, port, _):
-        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_host)
+        monkeypatch.setattr("volary.client.resolver.get_addresses", resolve_host)
         url = f"https://replica.invalid:{port}"
         for _ in range(3):
             with pytest.raises(StallError):

@@ -9,6 +9,7 @@ from typer.testing import CliRunner
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import poll_until
+from volary.cli.audit import INCOMPLETE_EXIT_STATUS
 from volary.cli.main import create_app
 from volary.configuration import save_config
 from volary.identity.roster import parse_url
@@ -24,7 +25,11 @@ def run_volary(tmp_path, monkeypatch):
     def run_command(command_line, exit_code=0):
         arguments = command_line.split()
         result = CliRunner().invoke(create_app(arguments[0]), arguments, catch_exceptions=False)
-        assert result.exit_code == exit_code, result.output
+        if arguments[0] == "audit" and exit_code == 0 and result.exit_code == INCOMPLETE_EXIT_STATUS:
+            assert "--require-verified-from" not in arguments
+            assert "incomplete" in result.stdout  # By default, a test expects only that the audit has no finding.
+        else:
+            assert result.exit_code == exit_code, result.output
         return result.stdout
 
     return run_command

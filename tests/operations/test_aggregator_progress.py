@@ -147,6 +147,22 @@ def test_aggregator_that_retention_overtakes_continues_with_the_newest_version(c
     assert manifests == [cluster.replicas[0].chain.get_manifests(version, version)[0] for version in (1, 3, 2)]
 
 
+def test_aggregator_that_is_behind_prefers_a_new_version_to_its_backlog(cluster, monkeypatch):
+    async def commit_during_verification(client, manifest, thread_count):
+        manifests.append(manifest)
+        if len(manifests) == 1:
+            raise RefusalError(Reason.NOT_RETAINED, "the payloads were deleted during the download")
+        if len(manifests) == 2:
+            await cluster.commit_versions()
+
+    manifests = []
+    cluster.call(cluster.commit_versions(3))
+    monkeypatch.setattr(remote, "find_mismatch", commit_during_verification)
+    monkeypatch.setattr(remote, "REPORT_INTERVAL", 0)
+    verify_versions(cluster)
+    assert manifests == [cluster.replicas[0].chain.get_manifests(version, version)[0] for version in (1, 3, 4, 2)]
+
+
 @pytest.mark.parametrize("cluster", [{"retention": RetentionConfig(update_versions=2)}], indirect=True)
 def test_health_reports_an_aggregator_that_stopped(cluster, monkeypatch):
     def get_overdue_versions():

@@ -78,14 +78,14 @@ def test_audit_names_the_versions_that_nobody_verified(cluster, run_volary, monk
     alter_versions(monkeypatch, {2}, drop_delta)
     alter_versions(monkeypatch, {5}, name_removed_rule_version)
     cluster.call(cluster.commit_versions(1))
-    assert "nobody has verified version 1." in run_volary("audit observer.toml")
+    assert "nobody has verified version 1." in run_volary("audit observer.toml", exit_code=3)
     assert run_volary("audit aggregator.toml").endswith("Audit passed.\n")
     cluster.call(cluster.commit_versions(6))
     report = json.loads(run_volary("audit aggregator.toml --json"))
     assert (report["verdict"], report["recomputed_versions"]) == ("incomplete", [7, 6, 4])
     deleted, other_rule = report["unverified_ranges"]
     assert "retention" in deleted["reason"] and f"rule version {min(RULES) - 1}" in other_rule["reason"]
-    assert run_volary("audit observer.toml").endswith("nobody has verified versions 2 to 3, 5.\n")
+    assert run_volary("audit observer.toml", exit_code=3).endswith("nobody has verified versions 2 to 3, 5.\n")
     assert "not_verified: version 5" in run_volary("audit observer.toml --require-verified-from 5", exit_code=1)
     run_volary("audit observer.toml --require-verified-from 6")
 

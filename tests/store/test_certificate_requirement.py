@@ -10,10 +10,12 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.trainers import change_roster
 from volary.client.transport import Request
 from volary.identity import provisioning
+from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import SubmitQuery, UpdateState
 from volary.protocol.roster import Roster, Signed
-from volary.protocol.update import compute_update_id
+from volary.protocol.update import compute_update_id, encode_envelope
+from volary.store.blobs.directory import Blob
 
 pytestmark = pytest.mark.integration
 
@@ -78,3 +80,23 @@ async def test_requirement_needs_every_replica_and_cannot_be_unset(cluster):
     await require_certificates(cluster)
     with pytest.raises(RefusalError, match="cannot be unset"):
         await change_roster(cluster, lambda roster: replace(roster, requires_certificates=msgspec.UNSET))
+
+
+async def test_health_names_the_missing_requirement(cluster):
+    async def has_warning():
+        return "certificates_not_required" in [item.code for item in (await admin.get_status()).health.problems]
+
+    admin = await cluster.connect(cluster.admin_id, 0)
+    assert await has_warning()
+    await wait_for_heartbeats(cluster)
+    await require_certificates(cluster)
+    await cluster.replicas[0].ledger.refresh()
+    assert not await has_warning()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trainers of release 0.7.0 cannot sign")
+async def test_replica_cannot_forge_an_update_before_the_requirement(cluster):
+    header, payload = cluster.create_update(cluster.trainer_ids[0])
+    blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
+    await wait_for_heartbeats(cluster)
+    assert not await cluster.replicas[0].peers.push_blob(cluster.replica_ids[1], blob)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
+from tests.support.trainers import revoke_member
 from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Rollback
@@ -19,7 +20,8 @@ from volary.protocol.roster import Signature
 from volary.protocol.statements import StepStatement
 from volary.protocol.update import UpdateStatement, compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
-from volary.store.ledger.view import CUT_AT_OWN_REVISION, LedgerHead, StepCertificate
+from volary.store.ledger.view import CUT_AT_OWN_REVISION, PINS_KEY, ROSTER_KEY, LedgerHead, StepCertificate
+from volary.store.metadata.interface import Transaction
 from volary.store.submit import payload_repair
 
 pytestmark = pytest.mark.integration
@@ -44,6 +46,14 @@ async def store_chain_blob(adversary, value):
     data = encode_object(value)
     await adversary.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
     return compute_hash(data)
+
+
+def sign_as_admin(cluster, roster):
+    return Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
+
+
+async def write_key(adversary, key, value):
+    await adversary.replica.supervisor.metadata.transact([Transaction([], [(key, encode_object(value))])])
 
 
 async def assert_no_head_is_signed(cluster, cause):
@@ -120,7 +130,8 @@ async def test_wrong_step_result_gets_no_certificate(cluster, adversary, monkeyp
         ("none", "no quorum certificate"),
         ("own", "valid signatures of 1 "),
         ("parent's", "its certificate is for version 1"),
-        ("own roster", "expected admin"),
+        ("own roster", "does not precede the current roster"),
+        ("admin's uncommitted roster", "does not precede the current roster"),
     ],
 )
 async def test_forged_commit_is_not_signed(cluster, adversary, certificate, cause):
@@ -139,6 +150,9 @@ async def test_forged_commit_is_not_signed(cluster, adversary, certificate, caus
         "parent's": [view.head.certificate],
         "own roster": [
             StepCertificate(statement, await store_chain_blob(adversary, adversary.replica.signer.sign(own_roster)))
+        ],
+        "admin's uncommitted roster": [
+            StepCertificate(statement, await store_chain_blob(adversary, sign_as_admin(cluster, own_roster)))
         ],
     }[certificate]
     await adversary.write_ledger(head=LedgerHead(2, manifest_hash, view.head.cut, *certificates), seal=seal)
@@ -164,6 +178,7 @@ async def test_earlier_head_is_not_signed_again_after_a_restart(cluster, adversa
         ("f", "max_byzantine_count is 1"),
         ("rule state", "rule state is not that of version 0"),
         ("replay", "already has an outcome in version 1"),
+        ("small buffer", "it has 1 admissible updates, expected buffer_size 3"),
     ],
 )
 async def test_invalid_seal_is_not_signed(cluster, adversary, fault, cause):
@@ -174,7 +189,12 @@ async def test_invalid_seal_is_not_signed(cluster, adversary, fault, cause):
         "f": {"max_byzantine_count": 1},
         "rule state": {"rollback": Rollback(0, manifest.record_hash, "0" * 64, cluster.admin_id)},
         "replay": {},
+        "small buffer": {},
     }[fault]
+    if fault == "small buffer":
+        await (await cluster.connect(trainer := cluster.trainer_ids[3])).submit_update(
+            *cluster.create_update(trainer, 1, 1)
+        )
     headers = [cluster.create_update(trainer)[0] for trainer in cluster.trainer_ids[:3] if fault == "replay"]
     await adversary.write_ledger(
         seal=replace(manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, **changes),
@@ -188,3 +208,28 @@ async def test_invalid_seal_is_not_signed(cluster, adversary, fault, cause):
     statement = StepStatement(0, 2, compute_hash(replica.committer._computed[1].manifest))
     await adversary.replica.certifier.certify(statement)
     assert statement in adversary.refusals
+
+
+@pytest.mark.parametrize("fault", ["earlier roster", "fork", "no roster"])
+async def test_revoked_member_is_not_readmitted_through_the_ledger(cluster, adversary, fault):
+    view, revoked_id = adversary.replica.ledger.view, cluster.trainer_ids[3]
+    hashes = {"earlier roster": view.roster_hash, "no roster": cluster.head.manifest.genesis_hash}
+    fork = sign_as_admin(cluster, replace(view.roster, number=2, parent=view.roster_hash))
+    hashes["fork"] = await store_chain_blob(adversary, fork)
+    await revoke_member(cluster, revoked_id)
+    await asyncio.gather(*(replica.ledger.refresh() for replica in cluster.replicas.values()))
+    await cluster.stop_replica(2)
+    await write_key(adversary, ROSTER_KEY, hashes[fault])
+    await cluster.start_replicas(2)
+    for index in (1, 2):
+        assert revoked_id not in (await cluster.replicas[index].ledger.refresh()).roster.members
+        assert revoked_id not in cluster.replicas[index].membership.roster.members
+    await revoke_member(cluster, "operator/observer")
+    assert (await cluster.commit_versions()).head.version == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no admin signs the pins")
+async def test_pin_is_not_removed_through_the_ledger(cluster, adversary):
+    await (await cluster.connect(cluster.admin_id, 1)).pin_version(1)
+    await write_key(adversary, PINS_KEY, [])
+    assert (await cluster.replicas[1].ledger.refresh()).pins == (1,)

@@ -192,3 +192,12 @@ async def test_sqlite_refuses_a_damaged_entry(tmp_path, old_bytes, has_checksums
     path.write_bytes(path.read_bytes().replace(old_bytes, old_bytes.capitalize(), 1))
     with pytest.raises(InputError, match="damaged"):
         SqliteMetadataStore(path)
+
+
+async def test_sqlite_refuses_an_entry_whose_checksum_has_another_revision(tmp_path):
+    store = SqliteMetadataStore(path := tmp_path / "metadata.sqlite")
+    await store.transact([Transaction([], [("key", b"value")])])
+    store._connection.execute("UPDATE entries SET revision = revision + 1")
+    await store.close()
+    with pytest.raises(InputError, match="damaged"):
+        SqliteMetadataStore(path)

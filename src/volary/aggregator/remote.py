@@ -5,7 +5,6 @@ It keeps no state of its own. Its report in the store tells it where to resume.
 
 import logging
 import time
-from collections import deque
 
 from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
@@ -33,7 +32,7 @@ class RemoteAggregator:
         self._thread_count = thread_count
         self._unpublished_results: dict[int, VersionResult] = {}
         self._skipped_versions: set[int] = set()
-        self._has_report = False
+        self._has_report = self._is_behind = False
         self._next_reminder_time = 0.0
 
     async def run_forever(self) -> None:
@@ -52,20 +51,22 @@ class RemoteAggregator:
 
     async def verify_committed_versions(self) -> None:
         """Recompute and report each retained version that this member's report lacks."""
-        report_time, versions = time.monotonic(), deque(await self._list_unchecked_versions())
-        is_behind = False
+        report_time, versions = time.monotonic(), await self._list_unchecked_versions()
         while versions:
-            version = versions.pop() if is_behind else versions.popleft()
+            version = versions.pop(-1 if self._is_behind else 0)
             # Once retention has overtaken a download, the next oldest version would expire during its own.
-            is_behind |= not await self._verify_version(version)
+            self._is_behind |= not await self._verify_version(version)
             if time.monotonic() - report_time >= REPORT_INTERVAL:
                 await self._publish_results()
                 report_time = time.monotonic()
+                if self._is_behind:  # The listed versions expire while newer ones are committed.
+                    versions = await self._list_unchecked_versions()
+        self._is_behind = False
         await self._publish_results()
 
     async def _list_unchecked_versions(self) -> list[int]:
         head = (await self._client.poll_head()).head
-        response = await self._client.get_verification_reports()
+        response = await self._client.get_own_report()
         report = authenticate_reports(self._client.verifier, response.reports).get(self._signer.identity.member_id)
         self._has_report = report is not None
         matched, mismatched = (report.matched, report.mismatched) if report else ((), ())

@@ -57,7 +57,7 @@ async def publish_results(client: StoreClient, signer: Signer, results: Mapping[
     mismatched = collect_ranges(version for version, result in results.items() if not result.is_equal)
     backoff = Backoff(client.timeout)
     while True:
-        response = await client.get_verification_reports()
+        response = await client.get_own_report()
         reports = authenticate_reports(client.verifier, response.reports)
         previous = reports.get(signer.identity.member_id) or VerificationReport(0, 0, "", (), ())
         polled = await client.poll_head(previous.head_version)

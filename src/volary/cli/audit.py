@@ -28,6 +28,9 @@ from volary.protocol.roster import Role
 from volary.protocol.verification import VERIFIER_ROLES
 from volary.protocol.version_ranges import format_ranges, merge_ranges
 
+INCOMPLETE_EXIT_STATUS = 3
+"""Status 2 is that of a usage error."""
+
 
 def register_commands(app: typer.Typer) -> None:
     app.command("audit")(run_audit)
@@ -54,7 +57,7 @@ def run_audit(
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Verify the chain, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
+    """Verify the chain, recompute versions, and check acknowledgements. Exits with 1 on a finding, 3 if incomplete."""
     if backup is not None:
         if recompute or require_verified_from:
             raise InputError("a backup holds no updates, so --recompute and --require-verified-from need a store")
@@ -89,6 +92,8 @@ def run_audit(
         print_json(report)
     else:
         _print_report(report, "" if can_read_updates else " (recomputation needs role replica or aggregator)")
+    if report.verdict == "incomplete" and require_verified_from is None:
+        raise typer.Exit(INCOMPLETE_EXIT_STATUS)
     raise typer.Exit(int(bool(report.findings)))
 
 

@@ -43,6 +43,10 @@ _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Re
 """A replica that lags may give these while another serves the request."""
 
 
+class _UnconfirmedError(UnavailableError):
+    """The replica has answered, and the next one must be asked too."""
+
+
 @dataclass(slots=True)
 class _DecayingMaximum:
     half_life_seconds: float
@@ -151,7 +155,7 @@ class ReplicaSet:
                         self._stall_timeout.add_sample(stall_timeout * _STALL_TIMEOUT_GROWTH)
                     refused_count += self._leaves_busy_urls and isinstance(error, HandshakeRefusedError)
                     is_busy = _is_busy(error) and refused_count <= _MAX_REFUSED_HANDSHAKE_COUNT
-                    if is_transient(error) and not is_busy:
+                    if is_transient(error) and not (is_busy or isinstance(error, _UnconfirmedError)):
                         self._record_failure(url, isinstance(error, StallError))
                     if not is_busy or backoff.is_expired:
                         raise
@@ -184,6 +188,29 @@ class ReplicaSet:
                     backoff.reset()
                 self._raise_final_error(race, backoff.is_expired)
                 await backoff.wait()
+
+    async def call_confirmed(self, attempt: Callable[[str, float], Awaitable[T]], timeout: float) -> T:
+        """Like `call_any`, for an unsigned answer. Return the one that two replicas give, or the only one of all."""
+        if len(self._endpoints) <= _CONFIRMATION_COUNT:
+            return await self.call_any(attempt, timeout)
+        backoff, results = Backoff(timeout), dict[str, T]()
+
+        async def confirm_result(url: str, stall_timeout: float) -> T:
+            result = results[url] = await attempt(url, stall_timeout)
+            if list(results.values()).count(result) < _CONFIRMATION_COUNT:
+                raise _UnconfirmedError("no other replica has given this answer")
+            return result
+
+        while True:
+            results.clear()
+            try:
+                return await self.call_any(confirm_result, 0.0)
+            except UnavailableError:
+                if len(results) == 1:
+                    return results.popitem()[1]
+                if backoff.is_expired:
+                    raise
+            await backoff.wait()
 
     async def call_preferred(
         self, attempt: Callable[[str, float], Awaitable[T]], get_rank: Callable[[T], float], timeout: float

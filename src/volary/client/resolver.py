@@ -5,8 +5,10 @@ slower than their timeout still lets a later request connect, and occupies one t
 """
 
 import asyncio
+import concurrent.futures
 import contextlib
 import socket
+import threading
 import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeAlias
@@ -24,9 +26,23 @@ class _Lookup(NamedTuple):
     expiry_time: float
 
 
+async def get_addresses(host: str, port: int) -> Sequence[AddressInfo]:
+    """The pool of uvloop runs only two lookups at a time, and that of asyncio delays the exit of the process."""
+    future = concurrent.futures.Future[Sequence[AddressInfo]]()
+    future.set_running_or_notify_cancel()
+
+    def run_lookup() -> None:
+        try:
+            future.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_lookup, name="volary-resolver", daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
 async def _look_up_host(host: str, port: int) -> _Lookup:
-    addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    return _Lookup(addresses, time.monotonic() + CACHE_SECONDS)
+    return _Lookup(await get_addresses(host, port), time.monotonic() + CACHE_SECONDS)
 
 
 def _is_usable(task: asyncio.Task[_Lookup]) -> bool:

@@ -80,6 +80,7 @@ from volary.protocol.statements import (
 from volary.protocol.storage import ADMISSION_HOLD_SECONDS, REGISTRATIONS_PATH, Registration, RegistrationResult
 from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.protocol.verification import VerificationReport, VerificationReports, compute_reports_hash
+from volary.protocol.version_ranges import VersionRanges
 from volary.retry import SYSTEM_RANDOM
 
 T = TypeVar("T")
@@ -340,10 +341,18 @@ class StoreClient:
             raise result
         return result
 
+    async def fetch_last_sequence(self) -> int:
+        """Return this trainer's `HeadResponse.last_sequence`, as two replicas state it."""
+
+        async def attempt(url: str, _: float) -> int:
+            return decode_json(await self._read_path(url, "/v1/head"), HeadResponse).last_sequence
+
+        return await self.replicas.call_confirmed(attempt, self.timeout)
+
     async def get_manifests(self, first: int, last: int, child: Manifest | None = None) -> list[bytes]:
         """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next.
 
-        A number that a restore has skipped has none. Without the verified `child` that follows `last`, they are one
+        A number that a restore has skipped has none. Without the verified `child` that follows `last`, several are one
         replica's word. With it, a replica whose manifests do not lead to `child` has the error ForkError.
         """
         if child is None:
@@ -366,14 +375,18 @@ class StoreClient:
         return await self.replicas.call_any(attempt, self.timeout, lambda: sum(map(len, manifests_by_url.values())))
 
     async def iterate_manifests(
-        self, first: int, last: int, page_size: int = MAX_MANIFESTS_PER_REQUEST
+        self, first: int, last: int, page_size: int = MAX_MANIFESTS_PER_REQUEST, is_confirmed: bool = False
     ) -> AsyncIterator[list[bytes]]:
-        """Like `get_manifests`, in pages that are not empty."""
+        """Like `get_manifests`, in pages that are not empty.
+
+        Two replicas must agree on a page if `is_confirmed`, or if it is requested for one version.
+        """
         parent_hash = None
         while first <= last:
             page_end = min(last, first + page_size - 1)
             read_page = functools.partial(self._read_manifest_page, first=first, last=page_end, parent_hash=parent_hash)
-            page = await self.replicas.call_any(read_page, self.timeout)
+            call = self.replicas.call_confirmed if is_confirmed or first == page_end else self.replicas.call_any
+            page = await call(read_page, self.timeout)
             first, parent_hash = decode_object(page[-1], Manifest).version + 1, compute_hash(page[-1])
             if page := page if first <= last + 1 else page[:-1]:
                 yield page
@@ -603,16 +616,34 @@ class StoreClient:
         """Return the reports and the lost numbers, as a quorum confirms them after this call began."""
         return await self.replicas.call_any(lambda url, _: self._read_reports(url), self.timeout)
 
+    async def get_own_report(self) -> VerificationReports:
+        """Return this member's report and the lost numbers, as two replicas state them.
+
+        It needs no certificate, so that an aggregator can be upgraded before the replicas change the rule version.
+        """
+        member_id, first_versions = self._signer.identity.member_id, list[int]()
+
+        async def attempt(url: str, _: float) -> tuple[Signed | None, VersionRanges]:
+            body = await self._read_path(url, "/v1/verifications", MAX_DOCUMENT_SIZE)
+            first_versions.append((response := decode_json(body, VerificationReports)).first_retained_version)
+            head = decode_json(await self._read_path(url, "/v1/head?after=0"), HeadResponse)
+            return response.reports.get(member_id), head.lost_versions
+
+        signed, lost_versions = await self.replicas.call_confirmed(attempt, self.timeout)
+        reports = {member_id: signed} if signed else {}
+        return VerificationReports(reports, max(1, min(first_versions)), lost_versions=lost_versions)
+
     async def put_verification_report(self, signed: Signed) -> None:
-        """Return once a quorum holds `signed`, or a later report of its signer."""
+        """Return once two replicas hold `signed`, or a later report of its signer."""
         request = _create_request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
 
         async def attempt(url: str, stall_timeout: float) -> None:
             await self._transport.send_request(url, request, stall_timeout)
             number = decode_object(signed.body, VerificationReport).number
-            saved = (await self._read_reports(url)).reports.get(self._signer.identity.member_id)
+            with exclude_from_race():
+                saved = (await self.get_own_report()).reports.get(self._signer.identity.member_id)
             if saved != signed and (saved is None or decode_object(saved.body, VerificationReport).number <= number):
-                raise UnavailableError(f"a quorum of the replicas does not confirm report {number}")
+                raise UnavailableError(f"the other replicas do not confirm report {number}")
 
         await self.replicas.call_any(attempt, self.timeout)
 

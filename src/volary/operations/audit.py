@@ -201,7 +201,7 @@ async def _check_chain(
         report.first_version, report.merged_count = manifest.version + 1, start.merged_count
         report.rejected_count = start.rejected_count
     position, recent_positions = start, deque[AuditPosition](maxlen=1 + OVERLAP_VERSION_COUNT // _PAGE_SIZE)
-    async for page in client.iterate_manifests(report.first_version, report.head_version, _PAGE_SIZE):
+    async for page in client.iterate_manifests(report.first_version, report.head_version, _PAGE_SIZE, True):
         manifests = [decode_object(encoded, Manifest) for encoded in page]
         report_progress(manifests[0].version, report.head_version + 1)
         findings += await _check_page(client, checker, page, rosters, report)

@@ -274,6 +274,8 @@ class Status(msgspec.Struct, frozen=True):
     """Set by the client, once it has replaced `evaluation` with that of a quorum's certificate."""
     storage: StorageStatus | None = None
     """None if the roster has no storage node."""
+    accepts_unsigned_updates: bool = False
+    """The roster of an upgraded consortium lacks `requires_certificates`."""
 
     @property
     def is_current(self) -> bool:

@@ -33,6 +33,7 @@ class ProblemCode(StrEnum):
     ARCHIVE_BACKLOG = "archive_backlog"
     UNDER_REPLICATED = "under_replicated"
     LOST_REVOCATIONS = "lost_revocations"
+    CERTIFICATES_NOT_REQUIRED = "certificates_not_required"
     MISMATCH = "mismatch"
     VERIFICATION_BEHIND = "verification_behind"
     QUALITY = "quality"

@@ -20,7 +20,7 @@ from volary.identity.signatures import Verifier
 from volary.protocol.encoding import Hash, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.protocol.quorum import Quorum
-from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.roster import Roster, Signed
 from volary.protocol.statements import EvaluationStatement
 from volary.store.ledger.view import EVALUATION_CERTIFICATE_KEY, EVALUATION_KEY, LedgerView
 from volary.store.metadata.interface import ReadResult
@@ -44,7 +44,7 @@ class VerifiedEvaluation(msgspec.Struct, frozen=True):
 
 class EvaluationVerifier:
     def __init__(
-        self, path: Path, epoch: int, verifier: Verifier, read_roster: Callable[[str], Awaitable[bytes]]
+        self, path: Path, epoch: int, verifier: Verifier, read_roster: Callable[[str], Awaitable[Roster]]
     ) -> None:
         self._path = path
         self._epoch = epoch
@@ -93,8 +93,7 @@ class EvaluationVerifier:
         if not certificate_data:
             raise IntegrityError("it has no quorum certificate")
         certificate = decode_object(certificate_data, EvaluationCertificate)
-        signed_roster = decode_object(await self._read_roster(certificate.roster_hash), Signed)
-        roster, _ = self._verifier.verify(signed_roster, Roster, Role.ADMIN)
+        roster = await self._read_roster(certificate.roster_hash)
         statement = self._verifier.verify_quorum(certificate.statement, EvaluationStatement, Quorum.from_roster(roster))
         if (statement.epoch, statement.value_hash) != (self._epoch, compute_hash(value)):
             raise IntegrityError(f"its certificate is for the value {statement.value_hash} in epoch {statement.epoch}")

@@ -19,6 +19,7 @@ from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges, subtract_ranges
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
+from volary.store.ledger.roster_verifier import RosterVerifier
 from volary.store.ledger.view import (
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
@@ -79,6 +80,7 @@ class Ledger:
         metadata: MetadataStore,
         load_roster: Callable[[str], Awaitable[Roster]],
         evaluation_verifier: EvaluationVerifier | None = None,
+        roster_verifier: RosterVerifier | None = None,
     ) -> None:
         self.unreachable_ids: set[str] = set()
         """Pending updates whose payload only an unreachable replica can hold. They do not fill a buffer."""
@@ -87,6 +89,7 @@ class Ledger:
         self._metadata = metadata
         self._load_roster = load_roster
         self._evaluation_verifier = evaluation_verifier
+        self._roster_verifier = roster_verifier
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
         self._local_reads = Batcher(self._read_local_changes, concurrency=1, max_batch_size=2**31)
         self._view_lock = asyncio.Lock()
@@ -167,6 +170,8 @@ class Ledger:
             if changes.revision <= view.revision:
                 return
             changes = ReadResult(changes.revision, [item for item in changes.entries if item.revision > view.revision])
+            if self._roster_verifier is not None:
+                changes = await self._roster_verifier.filter_changes(changes)
             hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
             rosters = {name: await self._load_roster(name) for name in hashes}
             if verifier := self._evaluation_verifier:

@@ -30,7 +30,7 @@ _CREATE_CHECKSUMS = """
 CREATE TABLE IF NOT EXISTS checksums (key BLOB PRIMARY KEY, revision INTEGER NOT NULL, checksum INTEGER NOT NULL)
 WITHOUT ROWID
 """
-"""Releases up to 0.6.0 ignore this table, so a checksum counts only at its own revision."""
+"""A file of release 0.6.0 or earlier lacks this table."""
 _SELECT_BY_KEY = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? AND revision > ?"
 _SELECT_BY_REVISION = _SELECT_BY_KEY.replace("entries", "entries INDEXED BY entries_by_revision")
 
@@ -111,11 +111,13 @@ def _write_checksums(connection: sqlite3.Connection, rows: Sequence[tuple[bytes,
 
 
 def _verify_entries(connection: sqlite3.Connection) -> None:
-    """Raise DatabaseError on damage, and add the missing checksums. The indexes cover the keys and revisions."""
+    """Raise DatabaseError on damage, and add the checksums if there are none. The indexes cover the keys and revisions."""
     query = "SELECT key, value, revision, checksum FROM entries LEFT JOIN checksums USING (key, revision)"
     rows = connection.execute(query).fetchall()
+    has_checksums = connection.execute("SELECT 1 FROM checksums").fetchone() is not None
     if connection.execute("PRAGMA integrity_check").fetchall() != [("ok",)] or not all(
-        isinstance(value, bytes) and checksum in (None, zlib.crc32(value)) for _, value, _, checksum in rows
+        isinstance(value, bytes) and (not has_checksums or checksum == zlib.crc32(value))
+        for _, value, _, checksum in rows
     ):
         raise sqlite3.DatabaseError("the file is damaged; restore data_directory from a backup")
     _write_checksums(connection, [row[:3] for row in rows if row[3] is None])

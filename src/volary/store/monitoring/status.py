@@ -106,6 +106,7 @@ class StatusReporter:
             mismatched_versions=self.verifications.get_alarms(),
             authority_expiry_time=self.authority_expiry_time,
             storage=self.get_storage_status(),
+            accepts_unsigned_updates=not roster.requires_certificates,
             unverified_versions=self.verifications.get_unverified_versions(),
         )
 

@@ -9,26 +9,25 @@ authority's signature instead.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.signatures import Verifier
-from volary.protocol.blobs import BlobKind
+from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import Outcome, SealedBuffer
 from volary.protocol.participation import find_seal_errors
 from volary.protocol.quorum import Quorum
-from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.roster import Roster
 from volary.protocol.statements import StepStatement
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import LedgerHead
-from volary.store.peers.replication import ReplicatedBlobs
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +42,12 @@ class VerifiedHead(msgspec.Struct, frozen=True):
 
 def _load_head(path: Path) -> VerifiedHead | None:
     return decode_object(data, VerifiedHead) if (data := read_checksummed_file(path)) else None
+
+
+def _count_admissible_updates(buffer: SealedBuffer, roster: Roster) -> int:
+    seal = buffer.seal
+    conditions = seal.version - 1, seal.max_staleness, roster, seal.waiting_enrolments
+    return sum(get_rejection_reason(entry, *conditions) is None for entry in buffer.entries)
 
 
 @contextlib.contextmanager
@@ -62,13 +67,14 @@ class ChainVerifier:
         verifier: Verifier,
         ledger: Ledger,
         chain: ChainIndex,
-        blobs: ReplicatedBlobs,
+        read_roster: Callable[[str], Awaitable[Roster]],
     ) -> None:
+        """`read_roster` raises IntegrityError for a roster that the store has not committed."""
         self._path = path
         self._verifier = verifier
         self._ledger = ledger
         self._chain = chain
-        self._blobs = blobs
+        self._read_roster = read_roster
         self._lock = asyncio.Lock()
         self._last_roster: tuple[str, Roster] | None = None
         self.head = _load_head(path) or VerifiedHead(requires_certificates=bool(initial_roster.requires_certificates))
@@ -134,6 +140,8 @@ class ChainVerifier:
             if self._ledger.view.get_sealed_buffer() != buffer:
                 raise UnavailableError(f"the seal of version {seal.version} is no longer current")
             can_merge = buffer.entries and not (seal.rollback or seal.is_discarded)
+            if can_merge and (count := _count_admissible_updates(buffer, roster)) < seal.buffer_size:
+                raise IntegrityError(f"it has {count} admissible updates, expected buffer_size {seal.buffer_size}")
             started_ids = self._ledger.view.list_started_trainers(seal.cut) if can_merge else ()
             for error in find_seal_errors(seal, roster, started_ids):
                 raise IntegrityError(error)
@@ -171,8 +179,7 @@ class ChainVerifier:
 
     async def _load_roster(self, roster_hash: str, min_number: int) -> Roster:
         if self._last_roster is None or self._last_roster[0] != roster_hash:
-            signed = decode_object(await self._blobs.read_blob(BlobKind.CHAIN, roster_hash), Signed)
-            self._last_roster = roster_hash, self._verifier.verify(signed, Roster, Role.ADMIN)[0]
+            self._last_roster = roster_hash, await self._read_roster(roster_hash)
         if (roster := self._last_roster[1]).number < min_number:
             raise IntegrityError(f"it names roster {roster.number}, but an earlier version has roster {min_number}")
         return roster

@@ -7,12 +7,13 @@ from volary.aggregation.registry import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.identity.pem import load_certificate
+from volary.identity.roster_descent import verify_ancestor
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError, UnavailableError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
 from volary.store.blobs.directory import Blob, BlobDirectory
@@ -30,6 +31,7 @@ from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
 from volary.store.ledger.membership import ROSTER_NAME, Membership
+from volary.store.ledger.roster_verifier import MissingRosterError, RosterVerifier
 from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME, SqliteMetadataStore
 from volary.store.monitoring.activity import ActivityTracker
@@ -92,6 +94,7 @@ class Replica:
         config, root = self.config, self.config.data_directory
         initial_roster = read_initial_roster(config.genesis_directory)
         self.membership = Membership(root / ROSTER_NAME, initial_roster, self.verifier)
+        self._ledger_roster_data = self.membership.data
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
         link_archive_directory(root, config.archive_directory)
@@ -124,9 +127,13 @@ class Replica:
         )
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
         self.evaluation_verifier = EvaluationVerifier(
-            root / "verified_evaluation", self.membership.roster.epoch_number, self.verifier, self._read_roster
+            root / "verified_evaluation",
+            self.membership.roster.epoch_number,
+            self.verifier,
+            self._read_committed_roster,
         )
-        self.ledger = Ledger(self._metadata, self._load_roster, self.evaluation_verifier)
+        roster_verifier = RosterVerifier(root / "verified_roster", self.verifier, self._read_roster)
+        self.ledger = Ledger(self._metadata, self._load_roster, self.evaluation_verifier, roster_verifier)
         self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
         owner = f"{self.member_id}.{compute_hash(encode_object(initial_roster))[:16]}"
@@ -140,7 +147,12 @@ class Replica:
         self.outcomes = Outcomes(ledger, chain)
         initial_roster = decode_object(read_initial_roster(config.genesis_directory).body, Roster)
         self.chain_verifier = ChainVerifier(
-            config.data_directory / "verified_head", initial_roster, self.verifier, ledger, chain, blobs
+            config.data_directory / "verified_head",
+            initial_roster,
+            self.verifier,
+            ledger,
+            chain,
+            self._read_committed_roster,
         )
         self.update_signatures: UpdateSignatures = UpdateSignatures(self.verifier, chain, self._requires_certificates)
         self.certifier = Certifier(
@@ -284,7 +296,11 @@ class Replica:
         try:
             return await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
         except BlobDestroyedError as error:
-            raise IntegrityError(f"no replica holds roster {roster_hash}") from error
+            raise MissingRosterError(f"no replica holds roster {roster_hash}") from error
+
+    async def _read_committed_roster(self, roster_hash: str) -> Roster:
+        """Raise IntegrityError unless it is the ledger's roster or an earlier one."""
+        return await verify_ancestor(roster_hash, self._ledger_roster_data, self._read_roster)
 
     async def _load_roster(self, roster_hash: str) -> Roster:
         try:
@@ -293,6 +309,7 @@ class Replica:
             if roster_hash != self.membership.hash:
                 raise
             await self.blobs.store_locally(Blob(BlobKind.CHAIN, roster_hash, memoryview(data := self.membership.data)))
+        self._ledger_roster_data = data
         self.membership.adopt_roster(data)
         return decode_roster(data)
 
