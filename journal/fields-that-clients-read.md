@@ -14,7 +14,7 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | | `snapshot_version`, `oldest_version` | Hint | They select among routes, each of which is verified. A failed route demotes the replica |
 | | `lost_versions` | Hint | An intermediate version is not announced or evaluated |
 | | `last_sequence` | Checked | A starting trainer asks two replicas if its state directory differs |
-| Submit | Acknowledgement | Certified | |
+| Submit | Acknowledgement | Certified | Invalid cosignatures are removed, as from a head |
 | | `expected` offset, upload progress | Hint | Three offsets for each attempt; progress counts up to the body's size |
 | Any request | Final refusal, its `expected` value | Checked | Two replicas agree. A trainer also asks for the certified outcome |
 | | `not_found`, `not_retained`, invalid bytes | Checked | Half of the URLs agree |
@@ -29,10 +29,11 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | | A single one, and the pages of an audit | Checked | Two replicas agree, unless only one answers |
 | | Other ranges | Open | `follow` reads earlier rollbacks this way. The aggregator's report is bound to the head before it is signed |
 | Verification reports | `reports`, lost numbers | Certified | With a nonce |
-| | `first_retained_version` | Hint | A version that it hides stays unverified in the verdict. Successive reads ask different replicas |
+| | `first_retained_version` | Hint | A version that it hides stays unverified in the verdict. An aggregator takes the lowest of two |
+| | A member's own report | Checked | Two replicas agree |
 | Redacted list of updates | All | Open | The audit of a trainer or observer says that it has not checked them |
 | Rollback request | The new version | Hint | The command then waits for that version's manifest |
-| Pin, unpin, reset, roster change, report | Success | Checked | The certified state must show it |
+| Pin, unpin, reset, roster change | Success | Checked | The certified state must show it |
 | Evaluation receipt | Alarm, best version | Open | Only the trainer's log and `holdout.json` show them |
 | Status | Evaluation, pins, `mismatched_versions` | Certified | In `status`, `dashboard` and `follow`, while a quorum answers |
 | | Replicas' states | Checked | By most URLs |

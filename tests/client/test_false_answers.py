@@ -25,7 +25,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.roster import Roster, Signed
+from volary.protocol.roster import Roster, Signature, Signed
 from volary.store.config import RetentionConfig
 
 pytestmark = pytest.mark.integration
@@ -64,7 +64,7 @@ async def connect_through_liar(cluster, member_id, answer_request):
     return client
 
 
-def edit_json(body, **fields):
+def edit_json(body, /, **fields):
     return json.dumps(json.loads(body) | fields).encode()
 
 
@@ -228,3 +228,28 @@ async def test_replica_cannot_hide_a_roster_change_from_a_polling_client(cluster
     monkeypatch.setattr("volary.client.store_client.ROSTER_PROOF_SECONDS", 0)
     await client.follow_roster(old_hash)
     assert client.roster.number == 1
+
+
+async def test_padding_of_a_certificate_is_not_saved(cluster):
+    def pad_certificate(signed):
+        return signed | {"cosignatures": [["A" * 2**17, ""], *signed["cosignatures"]]}
+
+    async def pad_answer(request, forward):
+        body = await forward(request)
+        if request.path.startswith("/v1/head"):
+            return edit_json(body, head=pad_certificate(json.loads(body)["head"]))
+        return edit_json(body, **pad_certificate(json.loads(body))) if request.method == "PUT" else body
+
+    client = await connect_through_liar(cluster, trainer := cluster.trainer_ids[1], pad_answer)
+    await client.poll_head()
+    await client.submit_update(*cluster.create_update(trainer, 1, 3))
+    assert [len(signed.cosignatures) for signed in (client.witness.head, client.witness.acknowledgement)] == [1, 1]
+
+
+@pytest.mark.parametrize("part", ["cosignatures", "manifest"])
+async def test_client_starts_with_an_oversized_witness(cluster, part):
+    await (reader := await cluster.connect(cluster.admin_id)).poll_head()
+    head = reader.witness.head
+    padded = replace(head, cosignatures=(*head.cosignatures, Signature(bytes(2**17), b"")))
+    witness = replace(reader.witness, **({"manifest": bytes(2**17)} if part == "manifest" else {"head": padded}))
+    assert (await (await cluster.connect(cluster.admin_id, witness=witness)).poll_head()).head.version == 3

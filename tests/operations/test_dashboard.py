@@ -61,7 +61,7 @@ def create_fixed_client(records=(), trainers=(), **status_fields):
         raise UnavailableError("no quorum certifies the reports")
 
     methods = {item.__name__: item for item in (get_dashboard, get_state, get_verification_reports)}
-    return SimpleNamespace(replicas=SimpleNamespace(urls=()), **methods)
+    return SimpleNamespace(replicas=SimpleNamespace(urls=()), verifier=None, **methods)
 
 
 async def test_stall_names_the_silent_trainers_and_rates_fall(tmp_path, open_dashboard, monkeypatch):

@@ -34,6 +34,7 @@ async def verify_head_response(
         signed, statement = cached_head, decode_object(cached_head.body, HeadStatement)
     else:
         statement = await trust.verify_statement(signed, HeadStatement, url)
+        signed = trust.trim_certificate(signed)
     if query.nonce:
         check_nonce(
             statement.nonce, combine_nonces(response.nonces if query.nonce in response.nonces else [query.nonce])

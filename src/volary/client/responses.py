@@ -12,9 +12,9 @@ from volary.protocol.errors import IntegrityError
 T = TypeVar("T")
 
 MAX_RESPONSE_SIZE = 256 * 2**20
-"""Of a blob whose size the caller does not know."""
+"""Of a blob whose size the caller does not know, and of a page of manifests, which may list many updates."""
 MAX_DOCUMENT_SIZE = 32 * 2**20
-"""Of a response that grows with the members or the versions: a status, a list of updates or a page of manifests."""
+"""Of a response that grows with the members or the versions: a status, or a list of updates or reports."""
 MAX_ROSTER_SIZE = 16 * 2**20
 MAX_MESSAGE_SIZE = 4 * 2**20
 """Of every other response."""
@@ -40,6 +40,6 @@ def check_nonce(nonce: str, expected: str) -> None:
 
 def decode_manifest_page(body: bytes) -> list[bytes]:
     try:
-        return decode_object(zlib.decompressobj().decompress(body, MAX_DOCUMENT_SIZE), list[bytes])
+        return decode_object(zlib.decompressobj().decompress(body, MAX_RESPONSE_SIZE), list[bytes])
     except zlib.error as error:
         raise IntegrityError(f"invalid page of manifests: {error}") from error

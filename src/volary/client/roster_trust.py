@@ -18,6 +18,7 @@ from volary.client.responses import MAX_MESSAGE_SIZE, MAX_ROSTER_SIZE, check_non
 from volary.client.saved_roster import get_roster_path, read_newest_roster, read_trusted_roster, write_trusted_roster
 from volary.client.transfer_meter import exclude_from_race
 from volary.client.transport import StallError
+from volary.client.witnesses import remove_invalid_cosignatures
 from volary.configuration import Credentials
 from volary.identity.roster import compute_roster_hash
 from volary.identity.roster_descent import TrustedRoster, verify_descent
@@ -113,6 +114,12 @@ class RosterTrust:
         await self.fetch_roster(url)
         assert self.trusted is not None
         return self._verify_quorum(signed, body_type, self.trusted.quorum)
+
+    def trim_certificate(self, signed: Signed) -> Signed:
+        """Return the verified certificate `signed` without the cosignatures that its sender may have padded it with."""
+        if self.trusted is None or len(signed.cosignatures) < self.trusted.quorum.threshold:
+            return signed
+        return remove_invalid_cosignatures(self._verifier, signed)
 
     async def fetch_roster(self, url: str, fetch_blob: FetchBlob | None = None) -> tuple[Roster, Signed]:
         """Return the roster that the replica at `url` proves to be the current one, and trust it unless it is older.

@@ -42,6 +42,7 @@ from volary.client.storage_nodes import Admissions, StorageEndpoints
 from volary.client.transfer_meter import exclude_from_race
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
+from volary.client.witnesses import encode_witness
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME, STORAGE_DNS_NAME
@@ -481,7 +482,7 @@ class StoreClient:
                 raise IntegrityError(f"the certificate is not that of the model of version {manifest.version}")
             if self._trust.signed_roster is None:
                 raise UnavailableError("the replica's roster is older than one that this client has seen")
-            return ModelCertificate(signed, self._trust.signed_roster)
+            return ModelCertificate(self._trust.trim_certificate(signed), self._trust.signed_roster)
 
         return await self.replicas.call_any(attempt, self.timeout)
 
@@ -673,7 +674,7 @@ class StoreClient:
 
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
-        await self._call(_create_request("POST", "/v1/witness", msgspec.json.encode(witness or self.witness)))
+        await self._call(_create_request("POST", "/v1/witness", encode_witness(self.verifier, witness or self.witness)))
 
     async def _call(self, request: Request) -> bytes:
         return await self.replicas.call_any(
@@ -733,9 +734,7 @@ class StoreClient:
     async def _read_manifest_page(
         self, url: str, stall_timeout: float, first: int, last: int, parent_hash: str | None
     ) -> list[bytes]:
-        request = Request(
-            "GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true", max_size=MAX_MESSAGE_SIZE
-        )
+        request = Request("GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true")
         page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
         if not 0 < len(page) <= last - first + 1:
             raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
@@ -760,7 +759,7 @@ class StoreClient:
 
     async def _send_witness(self, url: str, stall_timeout: float) -> None:
         if self.witness.head or self.witness.acknowledgement:
-            request = _create_request("POST", "/v1/witness", msgspec.json.encode(self.witness))
+            request = _create_request("POST", "/v1/witness", encode_witness(self.verifier, self.witness))
             await self._transport.send_request(url, request, stall_timeout)
 
     async def _report_fork(self, url: str, stall_timeout: float) -> None:
@@ -776,7 +775,7 @@ class StoreClient:
         fields = compute_update_id(header), header.trainer, header.sequence, header.base_version
         if acknowledgement != (expected := Acknowledgement(acknowledgement.epoch, *fields)):
             raise IntegrityError(f"received {acknowledgement}, expected {expected}")
-        self.witness = msgspec.structs.replace(self.witness, acknowledgement=signed)
+        self.witness = msgspec.structs.replace(self.witness, acknowledgement=self._trust.trim_certificate(signed))
         return acknowledgement
 
     def _accept_head(self, verified: VerifiedHead) -> VerifiedHead:

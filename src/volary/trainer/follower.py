@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 ROSTER_CONFIRMATION_SECONDS = 540.0
 """Leaves a minute of the documented 10 for the requests."""
+ROSTER_RELAY_SECONDS = 5.0
+"""A relay's false progress must not delay a revocation or a privacy policy for longer."""
 
 _STARVATION_HEAD_AGE_SECONDS = 8.0
 _CATCH_UP_SECONDS = 15.0
@@ -103,10 +105,16 @@ async def follow_roster(shared: SharedState, relay: Relay | None, confirmed: asy
     """
     client = shared.client
 
+    async def fetch_from_relay(kind: BlobKind, name: str) -> bytes:
+        assert relay is not None
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(relay.fetch_blob(kind, name), ROSTER_RELAY_SECONDS)
+        return await client.get_blob(kind, name)
+
     async def fetch_roster() -> str:
         roster_hash = shared.head.response.roster_hash
         try:
-            await client.follow_roster(roster_hash, relay.fetch_blob if relay and client.roster else None)
+            await client.follow_roster(roster_hash, fetch_from_relay if relay and client.roster else None)
         except RefusalError as error:
             raise convert_missing_blob(error) from error
         await asyncio.to_thread(shared.directory.save_roster, client.signed_roster)

@@ -111,7 +111,7 @@ def _write_checksums(connection: sqlite3.Connection, rows: Sequence[tuple[bytes,
 
 
 def _verify_entries(connection: sqlite3.Connection) -> None:
-    """Raise DatabaseError on damage, and add the checksums if there are none. The indexes cover the keys and revisions."""
+    """Raise DatabaseError on damage, and add the checksums if there are none. Indexes cover keys and revisions."""
     query = "SELECT key, value, revision, checksum FROM entries LEFT JOIN checksums USING (key, revision)"
     rows = connection.execute(query).fetchall()
     has_checksums = connection.execute("SELECT 1 FROM checksums").fetchone() is not None
