@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import itertools
 import json
+import os
 import shutil
+import time
 from pathlib import Path
 
 import numpy as np
@@ -266,3 +268,14 @@ def test_backup_of_an_upgraded_store_needs_a_certificate_only_after_the_next_com
         shutil.copy(old_backup / "ledger", backup := cluster.call(create_backup(cluster)))
         with pytest.raises(IntegrityError, match="no quorum's certificate"):
             export_backup(backup, verifier, path, 2, False)
+
+
+def test_stopped_replica_whose_clock_was_ahead_is_not_taken_for_running(store, run_volary, monkeypatch):
+    monkeypatch.setattr("volary.store.recovery.backup._FRESHNESS_TIMEOUT", 0.1)
+    old_ledger = (store.call(create_backup(store)) / "ledger").read_bytes()
+    store.call(store.commit_versions(2))
+    store.call(stop_replicas(store))
+    (path := store.configs[0].data_directory / "ledger").write_bytes(old_ledger)
+    os.utime(path, (time.time() + 3600,) * 2)
+    output = run_volary("store backup store.toml backup")
+    assert "up to version 2" in output and "last had a quorum" in output

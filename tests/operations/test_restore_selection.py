@@ -1,6 +1,7 @@
 """Which versions, pins and pending updates a restore selects from sources that disagree, and what it reports."""
 
 import asyncio
+import errno
 import itertools
 import shutil
 from pathlib import Path
@@ -24,6 +25,7 @@ from tests.support.restore import (
 )
 from tests.support.trainers import change_roster, download_model
 from volary.protocol.errors import InputError, Reason, UnavailableError
+from volary.protocol.roster import Member, MinimumParameters, Role
 from volary.store.config import EtcdConfig
 from volary.store.recovery.installation import cancel_restore, install_epoch
 
@@ -204,3 +206,33 @@ def test_outputs_of_prepare_and_sign_export_their_head(store, run_volary):
     epoch, report = sign_epoch(store, [prepared])
     for path, version in ((prepared, 2), (epoch, report.epoch)):
         assert f"Wrote version {version} " in run_volary(f"export admin.toml model --backup {path}")
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EIO])
+def test_database_that_cannot_be_copied_is_not_taken_for_absent(store, error_number):
+    store.call(stop_replicas(store))
+    with (
+        mock.patch("shutil.copyfile", side_effect=OSError(error_number, "injected")),
+        pytest.raises(InputError, match="cannot read the database"),
+    ):
+        prepare_replicas(store, [0])
+    (store.configs[0].data_directory / "metadata.sqlite").write_bytes(b"damaged" * 1000)
+    assert sign_prepared(store)[1].losses == []
+
+
+@pytest.mark.parametrize("cluster", [{"trainer_ids": [f"bank{index}/trainer" for index in range(8)]}], indirect=True)
+def test_waiting_enrolment_still_waits_after_a_restore(cluster):
+    def enrol_trainers(roster):
+        guests = {f"guest{index}/trainer": Member(Role.TRAINER, (f"{index:064}",)) for index in range(21)}
+        parameters = replace(roster.parameters, buffer_size=8, max_byzantine_count=2, minimum=MinimumParameters(3, 0))
+        enrolment = frozenset([*cluster.trainer_ids[3:8], *guests])
+        return replace(roster, members=roster.members | guests, parameters=parameters, enrolments=(enrolment,))
+
+    cluster.call(change_roster(cluster, enrol_trainers))
+    cluster.call(cluster.commit_versions())
+    for trainer in cluster.trainer_ids[3:8]:
+        cluster.call(cluster.call(cluster.connect(trainer)).submit_update(*cluster.create_update(trainer, 1, 1)))
+    participation = cluster.call(cluster.replicas[0].ledger.refresh()).participation
+    assert participation.waiting
+    cluster.call(restore_store(cluster))
+    assert cluster.replicas[0].ledger.view.participation == participation

@@ -16,6 +16,7 @@ from tests.support.restore import (
     wait_until_ready,
 )
 from tests.support.trainers import download_model
+from volary.store.recovery.etcd_replay import read_etcd_states
 from volary.store.server.process import initialize_store
 
 pytestmark = pytest.mark.integration
@@ -68,3 +69,26 @@ async def test_replica_with_a_disk_from_before_the_restore_retires_it_and_joins(
         assert cluster.replicas[2].chain.get_hash(3) is None
         (retired,) = directory.glob("retired-*")
         assert any((retired / "etcd").iterdir())
+
+
+async def test_writes_that_only_the_log_of_etcd_holds_survive_a_restore(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions()
+        await wait_for_copies(cluster, 1)
+        await stop_replicas(cluster)
+        directories = [config.data_directory for config in cluster.configs]
+        paths = [directory / name for directory in directories for name in ("ledger", "etcd/member/snap/db")]
+        old_files = {path: path.read_bytes() for path in paths}
+        await cluster.start_replicas(0, 1, 2)
+        await cluster.commit_versions(2)
+        await (await cluster.connect(cluster.admin_id)).pin_version(2)
+        client = await cluster.connect(trainer := cluster.trainer_ids[3])
+        acknowledgement = await client.submit_update(*cluster.create_update(trainer, base_version=3))
+        await stop_replicas(cluster)
+        expected = [sorted(read_etcd_states(directory / "etcd/member")[-1]) for directory in directories]
+        for path, data in old_files.items():
+            path.write_bytes(data)
+        assert [sorted(read_etcd_states(directory / "etcd/member")[-1]) for directory in directories] == expected
+        report = await restore_store(cluster)
+        assert (report.restored_version, report.pins, report.losses) == (3, [2], [])
+        assert (await client.get_outcome(acknowledgement.update_id)).version == report.epoch

@@ -87,5 +87,7 @@ def back_up_replica(
         raise VolaryError(
             f"the backup lacks version {summary.missing_head} and its certificate; back up a `ready` replica"
         )
+    if (version := summary.missing_best_version) is not None:
+        raise VolaryError(f"the backup lacks the best version, {version}; back up a `ready` replica")
     if summary.missing_pins:
         raise VolaryError(f"the backup lacks the pinned versions {summary.missing_pins}; back up a `ready` replica")

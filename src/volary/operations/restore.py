@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from volary.aggregation.registry import RULE_VERSION
@@ -29,6 +30,7 @@ from volary.protocol.chain import Rollback, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import SealedBuffer
+from volary.protocol.participation import select_participation
 from volary.protocol.roster import Epoch, Role, Roster
 from volary.protocol.update import BufferEntry
 from volary.protocol.version_ranges import collect_ranges
@@ -218,7 +220,12 @@ def _compute_first_version(
     history: History, roster: Roster, roster_data: bytes, rollback: Rollback, entries: tuple[BufferEntry, ...]
 ) -> StepResult:
     """It is an ordinary rollback, so every member can recompute it. It rejects `entries` as `rolled_back`."""
-    parameters = roster.parameters
+    # The epoch keeps the f of its first seal, so that is the one in force, which may be below the roster's.
+    ledger = history.ledger
+    participation = select_participation(
+        roster, ledger.inbox, ledger.seal.max_byzantine_count if ledger.is_initialized else 0
+    )
+    parameters = participation.parameters
     seal = Seal(
         version=roster.number,
         cut=0,
@@ -232,6 +239,7 @@ def _compute_first_version(
         rule=parameters.rule,
         rule_version=RULE_VERSION,
         time=time.time(),
+        deferred_ids=participation.waiting_ids or UNSET,
         rollback=rollback,
     )
 

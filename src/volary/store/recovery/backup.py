@@ -90,6 +90,7 @@ class BackupSummary(msgspec.Struct, frozen=True):
     age_seconds: float | None
     """Since the replica last had a quorum. None if it had one during the backup, or if that is not known."""
     unreadable_paths: Sequence[str]
+    missing_best_version: int | None
     missing_head: int | None
     """The ledger's head, if the replica lacks its manifest. No certificate then covers any version of the backup."""
 
@@ -212,13 +213,14 @@ def write_backup(
             history.ledger.head.version if history.ledger.is_initialized else math.inf
         )
         description.complete_versions = collect_ranges(history.complete_versions)
-    pins = set(history.ledger.saved_pins)
+    pins, best = set(history.ledger.saved_pins), history.ledger.evaluation.get_status().best
     return BackupSummary(
         version,
         sorted(pins & history.complete_versions),
         sorted(pins - history.complete_versions),
         age_seconds,
         description.unreadable_paths,
+        best.version if best and best.version not in history.complete_versions else None,
         history.ledger.head.version if history.ledger.head.version > history.head_version else None,
     )
 
@@ -227,15 +229,20 @@ def _wait_for_ledger_copy(path: Path) -> float | None:
     """Wait until the copy holds every change from before the call."""
     start_time = time.time()
     with contextlib.suppress(FileNotFoundError):
-        while (copy_time := path.stat().st_mtime) < start_time:
-            if (age_seconds := time.time() - copy_time) > _FRESHNESS_TIMEOUT:
+        # A time in the future was written under a wrong clock, and does not show that the replica runs.
+        while not start_time <= (copy_time := path.stat().st_mtime) <= time.time():
+            if (age_seconds := time.time() - min(copy_time, start_time)) > _FRESHNESS_TIMEOUT:
                 return age_seconds
             time.sleep(_POLL_INTERVAL)
     return None
 
 
 def copy_files(
-    directories: Sequence[Path], target: Path, is_running: bool = False, archive_directory: Path | None = None
+    directories: Sequence[Path],
+    target: Path,
+    is_running: bool = False,
+    archive_directory: Path | None = None,
+    includes_log_tail: bool = False,
 ) -> list[str]:
     """Copy the intact files of `directories` and their ledgers. Return the paths of the unreadable ones.
 
@@ -259,7 +266,7 @@ def copy_files(
                     BlobKind.CHUNK, map(get_blob_directory(other, BlobKind.CHUNK).joinpath, snapshot.chunk_hashes)
                 )
             write_file_atomically(target / SNAPSHOT_DIRECTORY / path.name, encode_object(snapshot))
-    ledgers = [ledger for directory in directories for ledger in read_ledgers(directory, is_running)]
+    ledgers = [ledger for directory in directories for ledger in read_ledgers(directory, is_running, includes_log_tail)]
     for index, ledger in enumerate(ledgers):
         write_ledger_copy(target / (f"{LEDGER_COPY_NAME}.{index}" if index else LEDGER_COPY_NAME), ledger.get_content())
     for directory in directories:

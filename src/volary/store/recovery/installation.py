@@ -86,7 +86,9 @@ def prepare_restore(config: StoreConfig, path: Path) -> None:
             _retire_files(directory, label[:16])
     directories = [directory, *list_files(directory, f"{_RETIRED_PREFIX}*")]
     with create_backup_directory(path, description := BackupDescription(participant)) as staging:
-        description.unreadable_paths = copy_files(directories, staging, archive_directory=config.archive_directory)
+        description.unreadable_paths = copy_files(
+            directories, staging, archive_directory=config.archive_directory, includes_log_tail=True
+        )
         if is_new:
             write_file_atomically(directory / NONCE_NAME, data)
 

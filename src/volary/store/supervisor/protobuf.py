@@ -3,8 +3,13 @@
 from volary.protocol.errors import IntegrityError
 
 
-def parse_message(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
-    """Return the varint fields and the length-delimited fields by number. A repeated field has its last value."""
+def parse_message(
+    message: bytes, all_strings: list[tuple[int, bytes]] | None = None
+) -> tuple[dict[int, int], dict[int, bytes]]:
+    """Return the varint fields and the length-delimited fields by number. A repeated field has its last value.
+
+    Each length-delimited field is also appended to `all_strings`, with its number.
+    """
     integers: dict[int, int] = {}
     strings: dict[int, bytes] = {}
     offset, size = 0, len(message)
@@ -17,6 +22,8 @@ def parse_message(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
             elif tag & 7 == 2 and offset + value <= size:
                 strings[tag >> 3] = message[offset : offset + value]
                 offset += value
+                if all_strings is not None:
+                    all_strings.append((tag >> 3, strings[tag >> 3]))
             else:
                 raise IntegrityError(f"invalid protobuf field with tag {tag}")
     except IndexError as error:
