@@ -52,8 +52,12 @@ def test_steps_of_an_unwrapped_optimizer_are_sent(cluster, loop):
 
 
 def test_outage_at_the_end_does_not_fail_the_fit(cluster, loop, caplog):
+    def submit_during_outage():
+        cluster.call(cluster.stop_replica(0))
+        next(item for item in module.trainer.callbacks if isinstance(item, loop.VolaryCallback)).trainer.submit()
+
     module = loop.Regression()
-    module.on_train_epoch_end = lambda: cluster.call(cluster.stop_replica(0))
-    cluster.config = msgspec.structs.replace(cluster.config, timeout_seconds=8)
+    module.on_train_epoch_end = submit_during_outage
+    cluster.config = msgspec.structs.replace(cluster.config, timeout_seconds=15)
     loop.fit_module(cluster, module, 5)
     assert "the store is unavailable" in caplog.text

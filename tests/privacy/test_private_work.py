@@ -90,6 +90,7 @@ def open_trainer(tmp_path, module, create_trainer=TorchTrainer):
         config = create_trainer_config(cluster, privacy=create_policy(time.time() - 1))
         with create_trainer(config, module) as trainer:
             trainer.has_changed_head = lambda: (cluster.call(download_model(cluster)) != initial_values).any()
+            trainer.should_submit = lambda: False  # Only the test submits.
             yield trainer
 
 
