@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.operations.test_dashboard import create_fixed_client, open_dashboard  # noqa: F401
+from tests.operations.test_health import HEALTHY_STATUS
 from tests.support.cluster import Cluster
 from volary.protocol.chain import RejectedUpdate, VersionRecord
 from volary.protocol.evaluation import EvaluationStatus, VersionQuality
+from volary.protocol.health import assess_health
 from volary.protocol.monitoring import StorageNodeHealth, StorageStatus, TrainerList, TrainerState, TrainerSummary
 from volary.store.dashboard.routes import DashboardDocument
 
@@ -77,3 +79,9 @@ async def test_rollback_is_no_cause_of_a_failing_trainer(tmp_path, monkeypatch):
         monkeypatch.setattr("volary.store.monitoring.activity.ActivityTracker.list_trainers", lambda *_: trainers)
         status = await (await cluster.connect(cluster.admin_id)).get_status()
     assert status.activity.failing_trainers == {"a/1": ("stale",)}
+
+
+def test_repairing_replicas_count_as_serving():
+    replicas = tuple(replace(replica, state="repairing") for replica in HEALTHY_STATUS.replicas)
+    details = {problem.detail for problem in assess_health(replace(HEALTHY_STATUS, replicas=replicas)).problems}
+    assert details == {"0 of 3 replicas ready, and 3 more serving during a repair; commits need 2"}

@@ -158,11 +158,14 @@ def _find_drift(status: Status) -> Iterator[Problem]:
 
 
 def _find_replica_problems(status: Status) -> Iterator[Problem]:
-    ready_count, count = sum(replica.state == "ready" for replica in status.replicas), len(status.replicas)
+    states, count = [replica.state for replica in status.replicas], len(status.replicas)
+    counts = f"{states.count('ready')} of {count} replicas ready"
+    if repairing_count := states.count("repairing"):
+        counts += f", and {repairing_count} more serving during a repair"
     for replica in status.replicas:
         if replica.state != "ready" and (status.is_current or replica.member_id != status.replica):
             title = f"{replica.member_id} {_REPLICA_STATES.get(replica.state, f'is {replica.state}')}"
-            detail = replica.etcd_error or f"{ready_count} of {count} replicas ready; commits need {count // 2 + 1}"
+            detail = replica.etcd_error or f"{counts}; commits need {count // 2 + 1}"
             yield Problem(ProblemCode.REPLICA_NOT_READY, Severity.WARNING, title, detail)
 
 
