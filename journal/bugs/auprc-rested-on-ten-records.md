@@ -13,6 +13,9 @@ lowers its weight, widens the alarm thresholds, and enters the margin together w
 
 **Result.** Five banks of 2 to 6 million records: published 0.175 for 0.172, and the trainers within 2 points, against a reference that also has the window's trained half.
 
+With the reference model, 0.1, 1 and 4 million held-out records and one pass for four successive versions, the error against scikit-learn was at most 0.1, 0.2 and 0.7 points. The uniform
+sample's was 2.3, 5.3 and 8.8. A pass over 4 million took 4 s.
+
 **Cost.** Up to 2% of a trainer's time, within its scoring budget, and about 32,000 more rows in memory at 4 million. Margins are wider.
 
 **Test.** `tests/evaluation/test_sampling_error.py`.

@@ -12,3 +12,5 @@ ledger's waiting list would miss trainers that report and never submit.
 **Cost.** None.
 
 **Test.** `test_reports_of_a_waiting_enrolment_do_not_count` in `tests/evaluation/test_counted_reports.py`.
+
+The tester's script waited until the liars' reports counted. A copy that waits until they have reported, with the same verdict, passes.
