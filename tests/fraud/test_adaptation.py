@@ -28,7 +28,7 @@ from volary.fraud.input.standardization import add_statistics
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.trees import TREE_DEPTH, encode_tree_features
-from volary.fraud.records.loader import DataConfig, LocalData
+from volary.fraud.records.loader import DataConfig
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.model_origin import encode_adapted_file, read_model_file
 from volary.operations.model_files import load_initial_model
@@ -85,7 +85,7 @@ def test_adapted_model_gains_the_own_pattern_and_keeps_the_foreign_one(directory
 
     rng = np.random.default_rng(seed)
     config = DataConfig(path=directory / "bank.parquet", time_column="time", label_maturity_days=0)
-    records = sample_records(LocalData(config, SCHEMA, rng), SCHEMA, rng)
+    records = sample_records(config, SCHEMA, rng)
     (directory / "seeded").write_bytes(adapt_file(directory / "shared", records, rng).encode_file())
     assert measure_recall("shared", "own") < 0.1 and measure_recall("seeded", "own") > 0.7
     assert measure_recall("seeded", "foreign") > measure_recall("shared", "foreign") - 0.15 > 0.65
@@ -192,7 +192,7 @@ def test_too_few_frauds_leave_the_output_unchanged(directory, tmp_path, fraud_ra
 def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(directory, tmp_path, seed):
     """About eight frauds are held out, and the shared version ranks them at random."""
     data_path = write_records(tmp_path / "few.parquet", seed, ["own"], 3000, 0.011)
-    run_command("adapt", directory / "shared", data_path, tmp_path / "adapted")
+    run_command("adapt", directory / "shared", data_path, tmp_path / "adapted", "--holdout-fraction", 0.25)
     later_path = write_records(tmp_path / "later.parquet", 99, ["own"], 10_000, 0.011)
     assert json.loads(run_command("evaluate", tmp_path / "adapted", later_path, "--json"))["auprc"] > 0.5
 
@@ -204,7 +204,14 @@ def test_misaligned_labels_of_few_frauds_are_refused(directory, tmp_path):
         for labels in (np.flip(columns["is_fraud"]), np.roll(columns["is_fraud"], 1)):
             pq.write_table(pa.table(columns | {"is_fraud": labels}), tmp_path / "few.parquet")
             with contextlib.suppress(InputError):
-                run_command("adapt", directory / "shared", tmp_path / "few.parquet", tmp_path / "adapted")
+                run_command(
+                    "adapt",
+                    directory / "shared",
+                    tmp_path / "few.parquet",
+                    tmp_path / "adapted",
+                    "--holdout-fraction",
+                    0.25,
+                )
             assert not (tmp_path / "adapted").exists()
 
 
@@ -214,7 +221,7 @@ def test_parallel_parsing_reports_the_first_invalid_file(tmp_path):
     pq.write_table(pa.table(columns | {"amount": 100 * columns["amount"]}), tmp_path / "1.parquet")
     (tmp_path / "2.parquet").write_text("damaged")
     with pytest.raises(InputError, match=r"1\.parquet: column 'amount' does not fit"):
-        sample_records(LocalData(DataConfig(path=tmp_path), schema, rng), schema, rng)
+        sample_records(DataConfig(path=tmp_path), schema, rng)
 
 
 def test_damaged_trees_are_refused(directory, tmp_path):

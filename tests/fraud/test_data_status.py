@@ -40,6 +40,10 @@ def test_status_follows_invalid_deleted_and_restored_files(cluster, tmp_path):  
         wait_for_problem(["no_records"])
         (tmp_path / path.name).replace(directory / "b.parquet")
         wait_for_problem([])
+        write_columns(directory / "c.parquet", columns | {"day": columns["day"] + 100 * 365})
+        wait_for_problem(["misdated_records"])
+        (directory / "c.parquet").unlink()
+        wait_for_problem([])
 
 
 def test_paused_trainer_submits_its_last_work_and_no_empty_update():

@@ -1,7 +1,9 @@
 """`volary follow` against a running store."""
 
 import json
+import shutil
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +16,7 @@ from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
 from volary.configuration import save_config
 from volary.fraud.adaptation.adaptation import adapt_file, measure_model
+from volary.fraud.input.holdout import compute_fingerprints
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.operations import following
@@ -219,3 +222,30 @@ def test_model_of_a_version_that_a_restore_lost_is_replaced(cluster, follow_once
     assert follow_once() == "promoted"
     assert Scorer("deployed.history/candidate").metadata["hash"] != lost_hash
     assert follow_once() == "not_better"
+
+
+def write_trainer_file(cluster, **options):
+    """Also write the trainer's split, and return its records."""
+    save_config(Path("trainer.toml"), cluster.get_client_config(cluster.trainer_ids[0]))
+    keys = "".join(f"{key} = {value!r}\n" for key, value in options.items())
+    text = f'state_directory = "state"\n{Path("trainer.toml").read_text()}\n[data]\npath = "records"\n{keys}'
+    Path("trainer.toml").write_text(text)
+    return LocalData(
+        DataConfig(path=Path("records"), **options), SCHEMA, np.random.default_rng(0), Path("state")
+    ).load()
+
+
+def test_follower_holds_out_only_what_its_trainer_does(cluster, run_volary, follow_once, monkeypatch):
+    """The larger fraction of the second start reserves no record that has trained."""
+    write_trainer_file(cluster, time_column="time")
+    expected = write_trainer_file(cluster, time_column="time", holdout_fraction=0.3).holdout
+    monkeypatch.setattr(following, "adapt_file", adapt := mock.Mock(wraps=adapt_file))
+    assert run_volary("follow trainer.toml deployed --once").strip() == "promoted"
+    assert set(compute_fingerprints(adapt.call_args.args[1].validation)) == set(compute_fingerprints(expected))
+
+
+def test_deployed_model_gains_nothing_from_having_trained_on_the_holdout(cluster, run_volary, follow_once):
+    assert run_volary("follow observer.toml deployed --data records --once").strip() == "promoted"
+    shutil.rmtree("deployed.history/state")
+    assert follow_once("--gains-only") == "promoted"
+    assert follow_once("--gains-only") == "not_better"

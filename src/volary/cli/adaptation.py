@@ -11,42 +11,68 @@ from threadpoolctl import threadpool_limits
 from volary.cli.common import JsonOption, interrupt_on_sigterm, print_json, print_table
 from volary.cli.data_options import add_data_options, check_outside_data, create_data_config
 from volary.cli.scoring import DataArgument, ModelArgument, OutputArgument, guard_output
+from volary.cli.trainer_split import TrainerData, read_trainer_data
 from volary.evaluation.comparison import Estimate
 from volary.files import write_file_atomically
 from volary.fraud.adaptation.adaptation import adapt_file
 from volary.fraud.adaptation.comparison import Comparison, ComparisonOptions, compare_files
-from volary.fraud.adaptation.records import sample_records
-from volary.fraud.records.loader import LocalData
+from volary.fraud.adaptation.records import sample_records, warn_of_unknown_maturity
 from volary.fraud.scoring.scorer import Scorer
 from volary.protocol.errors import InputError
 
-_SPLIT_DESCRIPTIONS = {
-    "time": "They are later than the training records.",
-    "random": "The split is random, which can overstate the quality on future records; set --time-column.",
-    "none": "The baseline trained on --training-data.",
-}
+TrainerOption = Annotated[
+    Path | None, typer.Option("--trainer", metavar="CONFIG", help="Use this trainer's holdout and `data` keys.")
+]
+
+
+def _read_bank_data(trainer_path: Path | None, data_path: Path, data_options: dict[str, Any]) -> TrainerData:
+    if trainer_path is None:
+        return TrainerData(create_data_config(data_path, data_options), None)
+    data = read_trainer_data(trainer_path, data_path, data_options)
+    if data.state_directory is None:
+        raise InputError(f"the trainer of {trainer_path} holds no record out under a privacy policy; omit --trainer")
+    return data
+
+
+def _describe_split(split: str, is_trainer_split: bool, maturity_days: float | None) -> str:
+    if split == "none":
+        return "The baseline trained on --training-data."
+    if split == "random":
+        text = "The split is random, which can overstate the quality on future records; set --time-column."
+    else:
+        scope = "" if is_trainer_split else " of the bank's own models"
+        text = f"They are later than the training records{scope}, and label_maturity_days is {maturity_days or 0:g}."
+    if is_trainer_split:
+        return f"{text} The trainer holds them out."
+    return f"{text} Whether the shared version has trained on them is unknown without --trainer."
 
 
 @add_data_options
 @interrupt_on_sigterm()
 def adapt_to_bank(
-    data_options: dict[str, Any], model_path: ModelArgument, data_path: DataArgument, output_path: OutputArgument
+    data_options: dict[str, Any],
+    model_path: ModelArgument,
+    data_path: DataArgument,
+    output_path: OutputArgument,
+    trainer_path: TrainerOption = None,
 ) -> None:
     """Write this bank's own model: a blend of the version, a fine-tuned copy and trees of the bank's records."""
-    config, rng = create_data_config(data_path, data_options), np.random.default_rng(0)
+    (config, trainer_directory), rng = _read_bank_data(trainer_path, data_path, data_options), np.random.default_rng(0)
     check_outside_data(output_path, data_path)
     with guard_output(output_path, model_path, data_path):
         output_path.parent.stat()
     schema = Scorer(model_path).schema
-    records = sample_records(LocalData(config, schema, rng), schema, rng)
+    records = sample_records(config, schema, rng, trainer_directory)
+    warn_of_unknown_maturity(config, records)
     with threadpool_limits(1, "blas"):  # The matrices are too small for threads.
         adaptation = adapt_file(model_path, records, rng)
     with guard_output(output_path, model_path, data_path):
         write_file_atomically(output_path, adaptation.encode_file())
     print_table(["Model", "AUPRC"], [[name, f"{auprc:.3f}"] for name, auprc in adaptation.auprcs.items()])
+    split = "time" if records.is_split_by_time else "random"
     print(
         f"Wrote {output_path}. The blend was fitted on these held-out records, with {records.validation.labels.sum()}"
-        f" frauds. {_SPLIT_DESCRIPTIONS['time' if records.is_split_by_time else 'random']}"
+        f" frauds. {_describe_split(split, records.is_trainer_split, records.maturity_days)}"
     )
 
 
@@ -56,6 +82,7 @@ def compare_on_records(
     data_options: dict[str, Any],
     data_path: DataArgument,
     model_paths: Annotated[list[Path], typer.Argument(metavar="MODEL...", help="Exported or adapted models.")],
+    trainer_path: TrainerOption = None,
     training_path: Annotated[
         Path | None, typer.Option("--training-data", help="Train the baseline on it, and compare on all of DATA.")
     ] = None,
@@ -71,9 +98,12 @@ def compare_on_records(
         raise InputError("--alert-rate is nan, expected a share from 0 to 1")
     if plot_path and not importlib.util.find_spec("matplotlib"):
         raise InputError("--plot needs matplotlib, which the extra `full` installs")
-    options = ComparisonOptions(alert_rate, daily_alert_count, training_path, score_column, amount_column)
+    config, trainer_directory = _read_bank_data(trainer_path, data_path, data_options)
+    options = ComparisonOptions(
+        alert_rate, daily_alert_count, training_path, score_column, amount_column, trainer_directory
+    )
     scorers = {path: Scorer(path) for path in model_paths}
-    comparison = compare_files(scorers, create_data_config(data_path, data_options), options)
+    comparison = compare_files(scorers, config, options)
     (print_json if as_json else _print_comparison)(comparison)
     if plot_path:
         for model_path in model_paths:
@@ -102,7 +132,7 @@ def _print_comparison(comparison: Comparison) -> None:
     print_table(["Model", *headers.values()], rows)
     print(
         f"95% intervals from {comparison.record_count} records with {comparison.fraud_count} frauds."
-        f" {_SPLIT_DESCRIPTIONS[comparison.split]}"
+        f" {_describe_split(comparison.split, comparison.is_trainer_split, comparison.label_maturity_days)}"
     )
 
 

@@ -7,7 +7,6 @@ import time
 from pathlib import Path
 from typing import Annotated, Any
 
-import msgspec
 import typer
 from threadpoolctl import threadpool_limits
 
@@ -21,10 +20,8 @@ from volary.cli.common import (
 )
 from volary.cli.data_options import add_data_options, check_outside_data, create_data_config
 from volary.cli.scoring import OutputArgument, guard_output
-from volary.configuration import load_config
+from volary.cli.trainer_split import TrainerData, read_trainer_data
 from volary.files import create_directory
-from volary.fraud.records.loader import DataConfig
-from volary.fraud.training.node import TrainConfig
 from volary.logs import configure_logging
 from volary.operations.following import ModelFollower, get_history_directory, lock_history
 from volary.operations.node_files import read_state_directory
@@ -51,13 +48,17 @@ def follow_consortium(
     """Adapt each new version, and replace OUTPUT unless the result is worse on this bank's records."""
     if not interval >= 0:
         raise InputError("--interval is nan, expected a number")
-    data_config = _load_data_config(config_path, data_path, data_options)
+    data_config = _read_bank_data(config_path, data_path, data_options).config
     check_outside_data(output_path, data_config.path)
     with guard_output(output_path, config_path, data_config.path):
         output_path.parent.stat()
         create_directory(get_history_directory(output_path))
     call_store: Any = functools.partial(run_as_member, config_path, timeout)
-    follower = ModelFollower(call_store, data_config, output_path, needs_gain, keep)
+
+    def find_trainer_directory() -> Path | None:
+        return _read_bank_data(config_path, data_path, data_options).state_directory
+
+    follower = ModelFollower(call_store, data_config, find_trainer_directory, output_path, needs_gain, keep)
     configure_logging()
     with report_system_errors(), lock_history(output_path), threadpool_limits(1, "blas"):
         if once:
@@ -72,13 +73,12 @@ def follow_consortium(
                 time.sleep(interval)
 
 
-def _load_data_config(config_path: Path, data_path: Path | None, data_options: dict[str, Any]) -> DataConfig:
-    if data_path is not None:
-        return create_data_config(data_path, data_options)
-    if read_state_directory(config_path) is None:
+def _read_bank_data(config_path: Path, data_path: Path | None, data_options: dict[str, Any]) -> TrainerData:
+    if read_state_directory(config_path) is not None:
+        return read_trainer_data(config_path, data_path, data_options)
+    if data_path is None:
         raise InputError(f"{config_path} is not the file of a trainer, so give the bank's records as --data")
-    section = load_config(config_path, TrainConfig).data
-    return create_data_config(section.path, msgspec.structs.asdict(section) | data_options)
+    return TrainerData(create_data_config(data_path, data_options), None)
 
 
 def register_commands(app: typer.Typer) -> None:

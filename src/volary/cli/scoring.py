@@ -233,6 +233,7 @@ def calibrate_model(
     output_path: OutputArgument,
 ) -> None:
     """Copy a model and add probabilities of fraud, fitted on the records that a trainer holds out."""
+    from volary.cli.trainer_split import find_split_directory
     from volary.fraud.training.node import TrainConfig  # The other commands start faster without the store client.
 
     config, scorer = load_config(config_path, TrainConfig), Scorer(model_path)
@@ -245,7 +246,9 @@ def calibrate_model(
     with guard_output(output_path, model_path, config.data.path), guard_output(output_path, config_path):
         save_model_with_metadata(output_path, scorer.model, metadata)
     print(f"Wrote {output_path}, calibrated on {len(labels)} held-out records with {labels.sum()} frauds.")
-    if data.state is not None and data.state.is_later_than_training:
+    if find_split_directory(config) is None:
+        print("Under the privacy policy they train too, so probabilities for future records can be overconfident.")
+    elif data.state is not None and data.state.is_later_than_training:
         print("They are later than the training records.")
     else:
         print("The split is random, so probabilities for future records can be overconfident.")

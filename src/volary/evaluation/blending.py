@@ -61,12 +61,12 @@ class Blend(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return scores.astype(np.float32)
 
 
-def check_class_counts(labels: NDArray[np.bool_], description: str) -> None:
+def check_class_counts(labels: NDArray[np.bool_], description: str, advice: str = "add records") -> None:
     fraud_count = int(labels.sum())
     if min(fraud_count, len(labels) - fraud_count) < MIN_CLASS_COUNT:
         raise InputError(
             f"{description} have {fraud_count} frauds and {len(labels) - fraud_count} legitimate records, expected at"
-            f" least {MIN_CLASS_COUNT} of each; add records, or deploy the shared version as it is"
+            f" least {MIN_CLASS_COUNT} of each; {advice}, or deploy the shared version as it is"
         )
 
 

@@ -25,11 +25,13 @@ from volary.evaluation.blending import MAX_SHARED_ODDS_COST, estimate_auprc_erro
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT
 from volary.files import write_file_atomically
 from volary.fraud.adaptation.adaptation import adapt_file, measure_model
-from volary.fraud.adaptation.records import BankRecords, sample_records
+from volary.fraud.adaptation.records import BankRecords, sample_records, warn_of_unknown_maturity
 from volary.fraud.input.discovery import FileRevision, list_files
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.adapted import AdaptedModel
 from volary.fraud.model.trained_frauds import TrainedFraudCheck
-from volary.fraud.records.loader import DataConfig, LocalData
+from volary.fraud.records.loader import DataConfig
+from volary.fraud.records.split_state import SPLIT_FILE_NAME
 from volary.fraud.scoring.scorer import Scorer
 from volary.model_origin import CONSORTIUM_KEY, HASH_KEY
 from volary.operations.certified_exports import export_certified_version, load_earlier_export
@@ -153,12 +155,13 @@ class _DeployedModel(NamedTuple):
 
 
 class ModelFollower:
-    """The caller must hold `lock_history`."""
+    """The caller must hold `lock_history`. `find_trainer_directory` returns None unless a trainer holds records out."""
 
     def __init__(
         self,
         call_store: StoreCaller,
         data_config: DataConfig,
+        find_trainer_directory: Callable[[], Path | None],
         deployed_path: Path,
         needs_gain: bool,
         history_count: int | None = None,
@@ -166,6 +169,7 @@ class ModelFollower:
         self._history_count = history_count
         self._call_store = call_store
         self._data_config = data_config
+        self._find_trainer_directory = find_trainer_directory
         self._deployed_path = deployed_path
         self._needs_gain = needs_gain
         self._directory = get_history_directory(deployed_path)
@@ -193,7 +197,12 @@ class ModelFollower:
         deployed = self._measure_deployed_model(candidate, records, state)
         adaptation = adapt_file(self._candidate_path, records, rng, deployed.is_calibrated)
         auprcs = adaptation.auprcs
-        fields = {"version": version, "auprcs": auprcs, "deployed_auprcs": deployed.auprcs}
+        fields = {
+            "version": version,
+            "auprcs": auprcs,
+            "deployed_auprcs": deployed.auprcs,
+            "is_trainer_split": records.is_trainer_split,
+        }
         wins_tie = version > deployed.version and not self._needs_gain
         margin = max(_MIN_TIE_MARGIN, estimate_auprc_error(records.validation.labels))
         if not (deployed.is_beaten(version, auprcs, margin) or (wins_tie and deployed.is_tied(auprcs, margin))):
@@ -211,7 +220,11 @@ class ModelFollower:
         return self._call_store(lambda client: fetch_store_state(client, self._needs_gain))
 
     def _sample_records(self, schema: FeatureSchema, rng: np.random.Generator) -> BankRecords:
-        return sample_records(LocalData(self._data_config, schema, rng, self._directory / "state"), schema, rng)
+        if (directory := self._find_trainer_directory()) is not None and not (directory / SPLIT_FILE_NAME).exists():
+            directory = None
+        records = sample_records(self._data_config, schema, rng, directory, self._directory / "state")
+        warn_of_unknown_maturity(self._data_config, records)
+        return records
 
     def _is_undone(self, version: int, state: StoreState) -> bool:
         return self._call_store(lambda client: fetch_is_undone(client, version, state.rollback_version))
@@ -238,9 +251,11 @@ class ModelFollower:
             return _DeployedModel(is_calibrated)
         trained_check = TrainedFraudCheck(self._deployed_path, deployed.model)
         trained_check.add_records(records.validation)
-        if problem := trained_check.find_problem():
-            logger.warning("%s", problem)
-        auprcs, loss = measure_model(deployed.model, records), float(deployed.metadata.get(LOSS_KEY, 0))
+        model, loss = deployed.model, float(deployed.metadata.get(LOSS_KEY, 0))
+        if isinstance(model, AdaptedModel) and trained_check.find_problem():
+            logger.warning("the holdout has training records of the deployed model, so only its version is measured")
+            model, loss = model.shared, 0.0
+        auprcs = measure_model(model, records)
         return _DeployedModel(is_calibrated, auprcs, loss, int(version) if version.isdecimal() else -1)
 
     def _promote_model(self, version: int, content: bytes) -> None:

@@ -124,6 +124,15 @@ class DataProblem(StrEnum):
     NO_RECORDS = "no_records"
 
 
+class SplitProblem(StrEnum):
+    """A data problem that does not stop training."""
+
+    EMPTY_HOLDOUT = "empty_holdout"
+    MISDATED_RECORDS = "misdated_records"
+    PENDING_LABELS = "pending_labels"
+    UNLABELLED_RECORDS = "unlabelled_records"
+
+
 class TrainerReport(msgspec.Struct, frozen=True, omit_defaults=True):
     """A trainer's own account. It holds only codes and counts, so no path or value leaves the bank."""
 
@@ -132,6 +141,8 @@ class TrainerReport(msgspec.Struct, frozen=True, omit_defaults=True):
     recent_discard_count: Count = 0
     """Since its last merged update, without those of a rollback."""
     data_problem: DataProblem | None = None
+    split_problem: SplitProblem | None = None
+    """A separate field, since a replica of release 0.8.0 refuses a poll with an unknown `data_problem`."""
 
 
 class LastOutcome(msgspec.Struct, frozen=True, array_like=True):

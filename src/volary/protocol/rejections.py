@@ -1,10 +1,14 @@
 """Rejections, discards and data problems in words, for the command line and the dashboard."""
 
-from volary.protocol.monitoring import DataProblem
+from volary.protocol.monitoring import DataProblem, SplitProblem
 
 DATA_PROBLEM_DESCRIPTIONS: dict[str, str] = {
     DataProblem.REFRESH_FAILED: "its last data refresh failed",
     DataProblem.NO_RECORDS: "it has no training records",
+    SplitProblem.EMPTY_HOLDOUT: "its holdout lacks frauds or legitimate records",
+    SplitProblem.MISDATED_RECORDS: "some of its records have implausibly late dates",
+    SplitProblem.PENDING_LABELS: "its newer records wait for final labels",
+    SplitProblem.UNLABELLED_RECORDS: "most of its records have no label",
 }
 
 REJECTION_DESCRIPTIONS = {

@@ -7,7 +7,7 @@ import msgspec
 
 from volary.protocol.errors import InputError, Reason
 from volary.protocol.messages import UpdateState
-from volary.protocol.monitoring import DataProblem, DiscardReason, TrainerReport
+from volary.protocol.monitoring import DataProblem, DiscardReason, SplitProblem, TrainerReport
 from volary.trainer.events import Event, OutcomeEvent, RefusalEvent
 
 _RETRIED_REFUSALS = (Reason.SEQUENCE_MISMATCH, Reason.UPDATE_PENDING)
@@ -21,6 +21,7 @@ class TrainerHealth:
         self._discard_counts: Counter[DiscardReason] = Counter()
         self._recent_discard_count = 0
         self._data_problem: DataProblem | None = None
+        self._split_problem: SplitProblem | None = None
 
     def record_discard(self, reason: DiscardReason) -> None:
         """Call it once for each piece of local work that is dropped."""
@@ -29,10 +30,12 @@ class TrainerHealth:
             self._recent_discard_count += reason is not DiscardReason.ROLLBACK
 
     def set_data_problem(self, problem: str | None) -> None:
-        if problem is not None and problem not in list(DataProblem):
-            raise InputError(f"problem is {problem!r}, expected None or one of {', '.join(DataProblem)}")
+        if problem not in (None, *DataProblem, *SplitProblem):
+            codes = ", ".join([*DataProblem, *SplitProblem])
+            raise InputError(f"problem is {problem!r}, expected None or one of {codes}")
         with self._lock:
-            self._data_problem = None if problem is None else DataProblem(problem)
+            self._data_problem = next((code for code in DataProblem if code == problem), None)
+            self._split_problem = next((code for code in SplitProblem if code == problem), None)
             if self._data_problem is DataProblem.NO_RECORDS:  # No merge can end the count, perhaps for months.
                 self._recent_discard_count = 0
 
@@ -46,5 +49,7 @@ class TrainerHealth:
     def encode_report(self) -> str:
         """Return the value of `HeadQuery.report`."""
         with self._lock:
-            report = TrainerReport(dict(self._discard_counts), self._recent_discard_count, self._data_problem)
+            report = TrainerReport(
+                dict(self._discard_counts), self._recent_discard_count, self._data_problem, self._split_problem
+            )
         return "" if report == TrainerReport() else msgspec.json.encode(report).decode()

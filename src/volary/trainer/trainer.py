@@ -22,6 +22,7 @@ from volary.protocol.chain import Genesis
 from volary.protocol.errors import InputError
 from volary.protocol.evaluation import HoldoutSplit
 from volary.protocol.messages import Outcome
+from volary.protocol.monitoring import SplitProblem
 from volary.protocol.privacy import PrivacyPolicy
 from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
@@ -249,7 +250,7 @@ class Trainer(BaseTrainer):
             raise InputError("set_supported_rows() needs a trainer whose parameters are a mapping of numpy arrays")
         self._parameters.set_supported_rows(name, rows)
 
-    def set_data_problem(self, problem: Literal["refresh_failed", "no_records"] | None) -> None:
+    def set_data_problem(self, problem: Literal["refresh_failed", "no_records"] | SplitProblem | None) -> None:
         """Show `problem` in the store's health, until a call with None. Any thread may call it."""
         self._reporter.health.set_data_problem(problem)
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from volary.evaluation.blending import Float64Array
 from volary.evaluation.comparison import ComparedRecords, ModelMetrics, compare_models
 from volary.fraud.adaptation.boosting import train_trees
-from volary.fraud.adaptation.records import sample_records
+from volary.fraud.adaptation.records import sample_records, warn_of_unknown_maturity
 from volary.fraud.evaluation.final_labels import find_final_labels
 from volary.fraud.input.dataset import Label, allocate_dataset, concatenate_datasets
 from volary.fraud.input.holdout import (
@@ -29,7 +29,7 @@ from volary.fraud.input.tabular import SourcedBatch, stream_sourced_batches
 from volary.fraud.input.timestamps import MINUTES_PER_DAY
 from volary.fraud.model.network import Floats
 from volary.fraud.model.trained_frauds import TrainedFraudCheck, compute_fraud_fingerprints, find_trained_frauds
-from volary.fraud.records.loader import DataConfig, LocalData
+from volary.fraud.records.loader import DataConfig
 from volary.fraud.scoring.scorer import Scorer
 from volary.protocol.errors import InputError
 
@@ -48,6 +48,8 @@ class ComparisonOptions:
     """None: the baseline trains on the earlier records, and only the held-out ones are compared."""
     score_column: str | None
     amount_column: str | None
+    trainer_directory: Path | None
+    """The state directory of the trainer whose holdout is compared."""
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -58,6 +60,10 @@ class Comparison(msgspec.Struct, frozen=True):
     alert_rate: float
     daily_alert_count: int
     models: dict[str, ModelMetrics]
+    is_trainer_split: bool
+    """If false, the shared version may have trained on the compared records."""
+    label_maturity_days: float | None
+    """That of the split."""
 
 
 def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: ComparisonOptions) -> Comparison:
@@ -69,8 +75,11 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
             " pass the earlier records as --training-data"
         )
     schema, rng = next(iter(scorers.values())).schema, np.random.default_rng(0)
-    data = LocalData(msgspec.structs.replace(config, path=options.training_path or config.path), schema, rng)
-    training_records = sample_records(data, schema, rng)
+    if options.training_path:
+        training_records = sample_records(msgspec.structs.replace(config, path=options.training_path), schema, rng)
+    else:
+        training_records = sample_records(config, schema, rng, options.trainer_directory)
+        warn_of_unknown_maturity(config, training_records)
     is_compared, records = _select_records(config, schema, None if options.training_path else training_records.split)
 
     def map_records(schema: FeatureSchema, convert: Callable[[SourcedBatch], NDArray[T]]) -> NDArray[T]:
@@ -120,6 +129,8 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
         alert_rate=options.alert_rate,
         daily_alert_count=options.daily_alert_count,
         models=compare_models(scores, records, options.alert_rate, compared_share * options.daily_alert_count),
+        is_trainer_split=training_records.is_trainer_split,
+        label_maturity_days=None if options.training_path else training_records.maturity_days,
     )
 
 

@@ -1,10 +1,11 @@
 """The part of a bank's records that adaptation holds in memory."""
 
+import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from volary.codec.layout import FloatArray
@@ -13,14 +14,14 @@ from volary.evaluation.ranking import rank_scores
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.holdout import HoldoutSplit
 from volary.fraud.input.schema import FeatureSchema
-from volary.fraud.records.loader import LocalData
+from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.calibration import Calibration, fit_calibration
+
+logger = logging.getLogger(__name__)
 
 MAX_TRAINING_COUNTS = (400_000, 100_000)
 """Of legitimate records and frauds, like the next."""
 MAX_VALIDATION_COUNTS = (200_000, 20_000)
-_SUFFICIENT_FRAUD_COUNT = 200
-_MAX_ENLARGED_FRACTION = 0.25
 _THREAD_COUNT = 4
 _TASK_ROW_COUNT = 8192
 
@@ -33,6 +34,9 @@ class BankRecords:
     """The weight of a legitimate record of `validation` that restores the bank's fraud rate."""
     split: HoldoutSplit
     is_split_by_time: bool
+    is_trainer_split: bool = False
+    """If false, the shared version may have trained on `validation`."""
+    maturity_days: float | None = None
 
     def score_validation(self, compute_scores: Callable[[Dataset], FloatArray]) -> FloatArray:
         starts = range(0, len(self.validation), _TASK_ROW_COUNT)
@@ -50,19 +54,25 @@ class BankRecords:
         return fit_calibration(validation_scores.repeat(counts), labels.repeat(counts))
 
 
-def sample_records(data: LocalData, schema: FeatureSchema, rng: np.random.Generator) -> BankRecords:
-    """Split the files as a trainer does, so that the shared version has not trained on `validation` either.
+def sample_records(
+    config: DataConfig,
+    schema: FeatureSchema,
+    rng: np.random.Generator,
+    trainer_directory: Path | None = None,
+    state_directory: Path | None = None,
+) -> BankRecords:
+    """`validation` is the holdout of the trainer whose state is in `trainer_directory`, or else of a separate split.
 
-    A holdout with few frauds is enlarged. The shared version then looks better than it is, and so gets more weight.
+    `state_directory` keeps the encoded records and the split for the next call.
     Recent frauds wait for the legitimate records of their time, or anything that is new would count as fraud.
     """
+    data = LocalData(config, schema, rng, state_directory, is_trainer_split=False)
     data.encode_files(_THREAD_COUNT)
+    if trainer_directory is not None:
+        data.adopt_trainer_split(trainer_directory)
     records = data.load()
-    fraud_count = max(1, records.holdout_fraud_count + records.source.fraud_count)
-    fraction = min(_MAX_ENLARGED_FRACTION, _SUFFICIENT_FRAUD_COUNT / fraud_count)
-    if fraction > data.config.holdout_fraction:
-        data = LocalData(msgspec.structs.replace(data.config, holdout_fraction=fraction), schema, rng)
-        records = data.load()
+    for warning in records.warnings:
+        logger.warning("%s", warning.message)
     training = concatenate_datasets(
         [
             records.source.read_block(is_fraud, count, is_final_only=True)
@@ -74,9 +84,20 @@ def sample_records(data: LocalData, schema: FeatureSchema, rng: np.random.Genera
     legitimate_rate, fraud_rate = np.minimum(1, MAX_VALIDATION_COUNTS / counts).tolist()
     parts = [
         batch.select_rows(rng.random(len(batch)) < np.where(batch.labels, fraud_rate, legitimate_rate))
-        for batch in data.stream_holdout()
+        for batch in records.stream_holdout()
     ]
     validation = concatenate_datasets([training.select_rows(slice(0)), *parts])
-    check_class_counts(validation.labels, "the held-out records")
-    split = records.state.create_split(schema)
-    return BankRecords(training, validation, fraud_rate / legitimate_rate, split, records.state.is_later_than_training)
+    check_class_counts(validation.labels, "the held-out records", "add records, raise the trainer's `holdout_fraction`")
+    state, weight = records.state, fraud_rate / legitimate_rate
+    split_fields = state.create_split(schema), state.is_later_than_training, data.is_trainer_split, state.maturity_days
+    return BankRecords(training, validation, weight, *split_fields)
+
+
+def warn_of_unknown_maturity(config: DataConfig, records: BankRecords) -> None:
+    """A trainer's default depends on the history at its first start, which the files no longer show."""
+    if not records.is_trainer_split and config.label_maturity_days is None and records.maturity_days:
+        logger.warning(
+            "the last %g days count as pending. If the bank's trainer applies a shorter period, the shared version has"
+            " trained on the holdout and looks better than it is; pass the trainer's file, or --label-maturity-days",
+            records.maturity_days,
+        )

@@ -152,7 +152,9 @@ class RecordCache:
         return self._directory / blake3(self._settings + identity).hexdigest(16)
 
     def open_entry(self, file: FileRevision) -> Entry | None:
-        path = self._get_path(file)
+        return self._read_entry(self._get_path(file))
+
+    def _read_entry(self, path: Path) -> Entry | None:
         try:
             with path.open("rb") as stream:
                 stream.seek(-_LENGTH_BYTE_COUNT, os.SEEK_END)
@@ -223,11 +225,18 @@ class RecordCache:
         if batches:
             yield batches
 
-    def retain_entries(self, files: Iterable[FileRevision]) -> None:
-        """Delete every other entry, and the temporary files of a crash."""
+    def _report_keys(self, path: Path, on_keys: Callable[[RecordKeys], None]) -> None:
+        entry = None if path.suffix == TEMPORARY_SUFFIX else self._read_entry(path)
+        with contextlib.suppress(DamagedEntryError):
+            for part in entry.parts if entry else ():
+                on_keys(part.read_keys())
+
+    def retain_entries(self, files: Iterable[FileRevision], on_removal: Callable[[RecordKeys], None]) -> None:
+        """Delete every other entry, after passing its keys to `on_removal`, and the temporary files of a crash."""
         paths = set(map(self._get_path, files))
         try:
             for path in set(self._directory.iterdir()) - paths:
+                self._report_keys(path, on_removal)
                 path.unlink(missing_ok=True)
         except FileNotFoundError:
             pass

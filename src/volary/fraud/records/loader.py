@@ -5,11 +5,11 @@ import math
 import shutil
 import tempfile
 import threading
+import time
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from datetime import date, timedelta
 from pathlib import Path
 from typing import Annotated
 
@@ -22,6 +22,7 @@ from volary.fraud.input.discovery import FileRevision, describe_path, is_current
 from volary.fraud.input.holdout import (
     DEFAULT_HOLDOUT_FRACTION,
     UNLIMITED_TIME,
+    WINDOW_RESERVED_SHARE,
     HoldoutSplit,
     RecordKeys,
     compute_fingerprints,
@@ -33,8 +34,9 @@ from volary.fraud.input.sampling import HoldoutSampler, Sample
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_file
 from volary.fraud.input.ten_digit_dates import find_ambiguous_files
-from volary.fraud.input.timestamps import MINUTES_PER_DAY
 from volary.fraud.records.cache import DamagedEntryError, Entry, Part, RecordCache
+from volary.fraud.records.problems import SplitReview, SplitWarning
+from volary.fraud.records.redated import find_redated_records
 from volary.fraud.records.source import RecordSource, TrainingPart, decode_rows
 from volary.fraud.records.split_state import (
     SPLIT_FILE_NAME,
@@ -51,6 +53,7 @@ from volary.fraud.records.timeline import (
     MISSING_TIMES_PROBLEM,
     Timeline,
     create_timeline,
+    format_day,
 )
 from volary.protocol.errors import InputError
 
@@ -69,7 +72,7 @@ class DataConfig(ReadOptions, frozen=True, kw_only=True):
     date_order: DateOrder | None = None
     """None takes the order that a file's dates show, and refuses a file in which 03/04/2024 has two readings."""
     label_maturity_days: Annotated[float, msgspec.Meta(ge=0, le=MAX_MATURITY_DAYS)] | None = None
-    """Legitimate labels count from this age. None: see `Timeline.select_maturity_days`."""
+    """Legitimate labels count from this age. None: 120 days, unless the first history is short."""
     differing_columns: tuple[str, ...] = ()
     """Numeric columns that are known to be far from the model's statistics."""
 
@@ -86,6 +89,7 @@ class LocalRecords(Sample):
     """One for each file that is left out."""
     stream_holdout: Callable[[], Iterator[Dataset]]
     """Yields every held-out record, of which `holdout` may be a sample. Raises InputError if a file is replaced."""
+    warnings: list[SplitWarning]
 
     def describe_records(self) -> dict[str, object]:
         """Return the fields of a log record."""
@@ -99,19 +103,22 @@ class LocalRecords(Sample):
         return fields | ({"holdout_start": format_day(self.state.window.start)} if self.state.window else {})
 
 
-def format_day(time: int) -> str:
-    return str(date(1970, 1, 1) + timedelta(max(0, time // MINUTES_PER_DAY)))
-
-
 class LocalData:
     """Setting `stop` ends a load with CancelledError."""
 
     def __init__(
-        self, config: DataConfig, schema: FeatureSchema, rng: np.random.Generator, state_directory: Path | None = None
+        self,
+        config: DataConfig,
+        schema: FeatureSchema,
+        rng: np.random.Generator,
+        state_directory: Path | None = None,
+        *,
+        is_trainer_split: bool = True,
     ) -> None:
         """`state_directory` holds the encoded records and the split. The default is a temporary directory,
-        which is deleted with this object.
+        which is deleted with this object. Without `is_trainer_split`, it is not the directory of the bank's trainer.
         """
+        self.is_trainer_split = is_trainer_split
         self.stop = threading.Event()
         self.config = config
         self.loaded_files: list[FileRevision] = []
@@ -129,6 +136,14 @@ class LocalData:
         self._options = ReadOptions(**{name: getattr(config, name) for name in ReadOptions.__struct_fields__})
         self._cache = RecordCache(state_directory / CACHE_DIRECTORY_NAME, schema, self._options, time_column)
         self.state = load_state(state_directory)
+        self._removed_keys: list[RecordKeys] = []
+        """Of the files that are gone since the last split: the records that a later time would have reserved."""
+
+    def adopt_trainer_split(self, trainer_directory: Path) -> None:
+        """Continue the split of that state directory, which is only read, so that only records that it reserves are
+        held out. Call it after the export of the version to be measured, since the trainer's window moves on.
+        """
+        self.state, self.is_trainer_split = _load_trainer_state(trainer_directory), True
 
     def load(self, skips_invalid_files: bool = False) -> LocalRecords:
         """Return the records of the current files, or raise InputError. The split is saved before any of them trains.
@@ -138,9 +153,9 @@ class LocalData:
         damage_count = 0
         while True:
             errors: list[str] | None = [] if skips_invalid_files else None
-            parts = self._open_parts(errors)
+            entries = self._open_entries(errors)
             try:
-                return self._split_records(parts, tuple(errors or ()))
+                return self._split_records(entries, tuple(errors or ()))
             except DamagedEntryError as error:
                 if (damage_count := damage_count + 1) > len(self.loaded_files):
                     raise InputError(f"{error} again; check the disk of `state_directory`") from error
@@ -148,7 +163,7 @@ class LocalData:
 
     def encode_files(self, thread_count: int) -> None:
         """Parse the files in parallel, so that `load` finds them encoded. An exception sets `stop`."""
-        self._cache.retain_entries(files := list_files(self.config.path))
+        self._cache.retain_entries(files := list_files(self.config.path), self._record_removal)
         with ThreadPoolExecutor(thread_count) as executor:
             try:
                 list(executor.map(self._open_entry, files))
@@ -156,12 +171,28 @@ class LocalData:
                 self.stop.set()
                 raise
 
+    def _record_removal(self, keys: RecordKeys) -> None:
+        if self.state is not None and self.state.window is not None:
+            rows = (keys.times < self.state.window.start) & (keys.fingerprints < WINDOW_RESERVED_SHARE * 2**64)
+            self._removed_keys.append(RecordKeys(keys.fingerprints[rows], keys.times[rows], keys.labels[rows]))
+
+    def _plan_state(self, parts: Sequence[Part], timeline: Timeline | None) -> SplitState:
+        def read_keys() -> Iterator[RecordKeys]:
+            return map(Part.read_keys, parts)
+
+        state = plan_state(self._settings, self.state, self._schema, timeline, read_keys, self.is_trainer_split)
+        split = state.create_split(self._schema)
+        reserved = np.frombuffer(self.state.held_out_fingerprints if self.state else b"", "<u8")
+        redated = find_redated_records(self._removed_keys, split, reserved, read_keys)
+        trained = encode_fingerprints([split.trained_fingerprints, redated])
+        return msgspec.structs.replace(state, trained_fingerprints=trained)
+
     def _open_entry(self, file: FileRevision) -> Entry:
         entry = self._cache.open_entry(file) or self._cache.create_entry(file, self._check_stop)
         self._range_check.check_file(file.path, entry.column_sums)
         return entry
 
-    def _open_parts(self, errors: list[str] | None) -> list[Part]:
+    def _open_entries(self, errors: list[str] | None) -> dict[Path, Entry]:
         """Append to `errors` what makes a file unusable, or raise it if that is None."""
         try:
             self.loaded_files = list_files(self.config.path)
@@ -170,7 +201,7 @@ class LocalData:
                 raise
             errors.append(str(error))
             self.loaded_files = self.list_unchanged_files()
-        self._cache.retain_entries(self.loaded_files)
+        self._cache.retain_entries(self.loaded_files, self._record_removal)
         entries: dict[Path, Entry] = {}
         for file in self.loaded_files:
             try:
@@ -188,7 +219,7 @@ class LocalData:
         if errors and not entries:
             raise InputError(errors[0])
         self._range_check.check_total(self.config.path, [entry.column_sums for entry in entries.values()])
-        return [part for entry in entries.values() for part in entry.parts]
+        return entries
 
     def list_unchanged_files(self) -> list[FileRevision]:
         return list(filter(is_current, self.loaded_files))
@@ -197,16 +228,18 @@ class LocalData:
         if self.stop.is_set():
             raise CancelledError
 
-    def _split_records(self, parts: Sequence[Part], errors: tuple[str, ...]) -> LocalRecords:
+    def _split_records(self, entries: Mapping[Path, Entry], errors: tuple[str, ...]) -> LocalRecords:
+        file_parts = [(path, part) for path, entry in entries.items() for part in entry.parts]
+        parts = [part for _, part in file_parts]
         timeline = _sample_timeline(parts) if self._settings.time_column and parts else None
         if timeline is None and parts and self.config.label_maturity_days:
             raise InputError(MISSING_TIMES_PROBLEM)
-        state = plan_state(self._settings, self.state, self._schema, timeline, lambda: map(Part.read_keys, parts))
+        state = self._plan_state(parts, timeline)
         split, sampler = state.create_split(self._schema), HoldoutSampler()
         split = replace(split, pending_shares=timeline.plan_pending_shares(split.mature_end) if timeline else None)
         training_parts, reserved_parts, held_out_parts = [], [], []
-        latest_time, record_count, final_counts = state.latest_time, 0, np.zeros(len(Label), np.int64)
-        for part in parts:
+        latest_time, record_count, review = state.latest_time, 0, SplitReview(state, timeline)
+        for path, part in file_parts:
             self._check_stop()
             keys = part.read_keys()
             roles = split.assign_roles(keys)
@@ -218,11 +251,10 @@ class LocalData:
             held_out_parts += [part] if roles.is_held_out.any() else []
             is_fraud = keys.labels == np.uint8(Label.FRAUD)
             sampler.add_records(keys.fingerprints, is_fraud, np.flatnonzero(roles.is_held_out), record_count)
-            final_counts += [np.count_nonzero(keys.times[rows] < split.mature_end) for rows in ranges]
+            review.add_records(path, keys)
             record_count += len(part)
             latest_time = max(latest_time, int(keys.times.max()))
-        fraud_rate = float(final_counts[Label.FRAUD] / max(1, final_counts[: Label.UNKNOWN].sum()))
-        source = RecordSource(self._schema, split, training_parts, fraud_rate, self._rng)
+        source = RecordSource(self._schema, split, training_parts, review.fraud_rate, self._rng)
         self._check_source(source, parts, state, sum(sampler.counts))
         holdout, training = self._read_records(parts, sampler.list_indices()), self.read_block(source)
         state = msgspec.structs.replace(
@@ -231,6 +263,7 @@ class LocalData:
         if state != self.state:
             save_state(self._state_directory, state)
             self.state = state
+        self._removed_keys.clear()
         training_count = source.legitimate_count + source.fraud_count
         waiting_count = record_count - training_count - sum(sampler.counts)
         legitimate_count, fraud_count = sampler.counts
@@ -239,7 +272,9 @@ class LocalData:
             return (self._read_held_out(part, split) for part in held_out_parts)
 
         counts = training_count, legitimate_count, fraud_count
-        return LocalRecords(training, holdout, *counts, source, state, waiting_count, errors, stream_holdout)
+        file_record_counts = {path: sum(map(len, entry.parts)) for path, entry in entries.items()}
+        warnings = review.list_warnings(file_record_counts, sampler.counts)
+        return LocalRecords(training, holdout, *counts, source, state, waiting_count, errors, stream_holdout, warnings)
 
     def _check_source(self, source: RecordSource, parts: Sequence[Part], state: SplitState, holdout_count: int) -> None:
         legitimate_count, unknown_count = (
@@ -287,11 +322,7 @@ class LocalData:
 
     def stream_holdout(self) -> Iterator[Dataset]:
         """Yield every held-out record of the trainer's last split. Nothing is written, so the trainer may run."""
-        state, settings = self.state, self._settings
-        if state is None or not (self._state_directory / SPLIT_FILE_NAME).exists():
-            raise InputError(
-                f"state_directory {self._state_directory} has no holdout split; start `volary train` first"
-            )
+        state, settings = _load_trainer_state(self._state_directory), self._settings
         if not state.has_same_fingerprints(settings) or (state.time_column, state.configured_maturity_days) != (
             settings.time_column,
             settings.configured_maturity_days,
@@ -322,6 +353,12 @@ class LocalData:
             raise InputError(f"{error} or were replaced; run the command again") from error
 
 
+def _load_trainer_state(directory: Path) -> SplitState:
+    if (state := load_state(directory)) is None or not (directory / SPLIT_FILE_NAME).exists():
+        raise InputError(f"state_directory {directory} has no holdout split; start `volary train` first")
+    return state
+
+
 def _sample_timeline(parts: Sequence[Part]) -> Timeline | None:
     stride, record_count, times, labels = math.ceil(sum(map(len, parts)) / MAX_SAMPLE_COUNT), 0, [], []
     for keys in map(Part.read_keys, parts):
@@ -329,4 +366,4 @@ def _sample_timeline(parts: Sequence[Part]) -> Timeline | None:
         times.append(keys.times[rows].copy())
         labels.append(keys.labels[rows].copy())
         record_count += len(keys.times)
-    return create_timeline(np.concatenate(times), np.concatenate(labels), stride)
+    return create_timeline(np.concatenate(times), np.concatenate(labels), stride, time.time())

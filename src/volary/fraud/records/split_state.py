@@ -1,8 +1,9 @@
 """What a trainer remembers of its holdout split, and the next split that follows from it.
 
 Invariant: a record that was present and eligible for training is never held out later. While the settings are the
-same, fingerprints are too, and the window only moves forward. After any change of the settings, a present record is
-reserved only if the stored state lists its fingerprint as reserved, or if it is later than all earlier records.
+same, fingerprints are too, and the window only moves forward. After any change of the settings, or if a window that lay
+in the future moves back, a present record is reserved only if the stored state lists its fingerprint as reserved, or if
+it is later than all earlier records.
 """
 
 import logging
@@ -26,14 +27,17 @@ from volary.fraud.input.holdout import (
 from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.record_times import TimeColumn
 from volary.fraud.input.schema import FeatureSchema, Scaling, normalize_column_name
-from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT
-from volary.fraud.records.timeline import Timeline
+from volary.fraud.input.timestamps import MINUTES_PER_DAY, UNIX_DETECTION_FORMAT
+from volary.fraud.records.timeline import DEFAULT_MATURITY_DAYS, Timeline
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 
 logger = logging.getLogger(__name__)
 
 SPLIT_FILE_NAME = "holdout_split"
+
+_MAX_NEWEST_LAG_DAYS = 7
+"""Between the latest record and `Timeline.newest_time`."""
 
 
 class SplitState(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +62,8 @@ class SplitState(msgspec.Struct, frozen=True, kw_only=True):
     """Records before this time may have trained with their identifiers."""
     latest_time: int = MISSING_TIME
     """Of all records that were present under these time settings. A later record cannot have trained."""
+    is_default_waived: bool | None = None
+    """The first decision on whether labels count at once while no maturity is configured. 0.8.0 did not store it."""
 
     @property
     def is_later_than_training(self) -> bool:
@@ -145,9 +151,13 @@ def plan_state(
     schema: FeatureSchema,
     timeline: Timeline | None,
     read_keys: Callable[[], Iterable[RecordKeys]],
+    is_trainer_split: bool,
 ) -> SplitState:
-    """Return the next state, whose `held_out_fingerprints` and `latest_time` lack the present records."""
-    state = settings if timeline is None else _plan_times(settings, previous, timeline)
+    """Return the next state, whose `held_out_fingerprints` and `latest_time` lack the present records.
+
+    Without `is_trainer_split`, a trainer with an unknown split may train on the same files.
+    """
+    state = settings if timeline is None else _plan_times(settings, previous, timeline, is_trainer_split)
     if previous is None:
         return state
     has_same_times = _has_same_times(previous, settings)
@@ -156,7 +166,7 @@ def plan_state(
     if state.window is None:
         is_subset = previous.window is None and state.fraction <= previous.fraction
     else:
-        is_subset = previous.window is not None and has_same_times
+        is_subset = previous.window is not None and has_same_times and state.window.start >= previous.window.start
     if is_subset and previous.has_same_fingerprints(settings):
         return state
     split, reserved = state.create_split(schema), np.frombuffer(previous.held_out_fingerprints, "<u8")
@@ -189,24 +199,56 @@ def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
     )
 
 
-def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Timeline) -> SplitState:
+def _find_stored_waiver(state: SplitState | None) -> bool | None:
+    """Return None if `state` has no decision on the default maturity period."""
+    if state is None or state.configured_maturity_days is not None or state.maturity_days is None:
+        return None
+    if state.is_default_waived is not None:
+        return state.is_default_waived
+    # Migration: release 0.8.0 ended a waiver at any deficit of frauds, which left the window after the final labels.
+    is_window_pending = state.window is not None and state.window.start >= state.mature_end
+    max_latest_time = state.mature_end + (DEFAULT_MATURITY_DAYS + _MAX_NEWEST_LAG_DAYS) * MINUTES_PER_DAY
+    return not state.maturity_days or (is_window_pending and state.latest_time <= max_latest_time)
+
+
+def _plan_maturity(
+    configured_days: float | None, previous: SplitState | None, timeline: Timeline, is_trainer_split: bool
+) -> tuple[float, int, bool | None]:
+    """Return `maturity_days`, `mature_end` and `is_default_waived`."""
+    if configured_days is not None:
+        return configured_days, timeline.find_mature_end(configured_days), None
     # The history's length counts once. Otherwise its growth would move the window back into trained records, and a
     # directory that is being rewritten would make pending labels final.
-    is_waived = timeline.has_short_history()
-    if previous is not None and previous.configured_maturity_days is None and previous.maturity_days is not None:
-        is_waived = not previous.maturity_days
-    maturity_days = timeline.select_maturity_days(settings.configured_maturity_days, is_waived)
-    mature_end = timeline.find_mature_end(maturity_days)
+    if (is_waived := _find_stored_waiver(previous)) is None:
+        is_waived = timeline.has_short_history() and not timeline.has_fraud_deficit()
+        # An unknown trainer may have waived the period. It has reserved the newest records, whatever it decided.
+        is_waived = is_waived or (not is_trainer_split and timeline.has_usual_fraud_rate())
+    if is_waived and not timeline.has_fraud_deficit():
+        return 0, timeline.find_mature_end(0), True
+    mature_end = timeline.find_mature_end(DEFAULT_MATURITY_DAYS)
+    if is_waived and previous is not None:  # Labels that were final stay so. Newer ones wait while the deficit lasts.
+        mature_end = max(mature_end, min(previous.window_end, timeline.newest_time, timeline.labelled_end))
+    return DEFAULT_MATURITY_DAYS, mature_end, is_waived
+
+
+def _plan_times(
+    settings: SplitState, previous: SplitState | None, timeline: Timeline, is_trainer_split: bool
+) -> SplitState:
+    configured_days = settings.configured_maturity_days
+    maturity_days, mature_end, is_waived = _plan_maturity(configured_days, previous, timeline, is_trainer_split)
     window = timeline.plan_window(settings.fraction, mature_end)
     window_end = min(mature_end, timeline.newest_time)
     identified_end = MISSING_TIME if previous is None else timeline.newest_time
     if previous is not None and _has_same_times(previous, settings):
         identified_end = min(identified_end, previous.latest_time + 1)
         if previous.window and settings.fraction:
-            window_end = max(window_end, previous.window_end)
+            # Migration: in release 0.8.0, dates after the clock could move the window there.
+            previous_end = previous.window_end if previous.window_end <= timeline.max_clock_time else window_end
+            previous_window = [min(time, timeline.max_clock_time) for time in previous.window]
+            window_end = max(window_end, previous_end)
             # It cannot move back, so it must not shrink while the older files of a directory are being rewritten.
-            max_shift = window_end - previous.window_end if settings.fraction >= previous.fraction else UNLIMITED_TIME
-            times = zip(window or previous.window, previous.window, strict=True)
+            max_shift = window_end - previous_end if settings.fraction >= previous.fraction else UNLIMITED_TIME
+            times = zip(window or previous_window, previous_window, strict=True)
             window = TimeWindow(*(min(max(new, old), old + max_shift) for new, old in times))
             identified_end = previous.identified_end
     return msgspec.structs.replace(
@@ -216,4 +258,5 @@ def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Tim
         mature_end=mature_end,
         maturity_days=maturity_days,
         identified_end=identified_end,
+        is_default_waived=is_waived,
     )

@@ -1,10 +1,12 @@
-"""Where labels are mature and where the holdout's window lies, from the records' times alone (no clock, no I/O).
+"""Where labels are mature and where the holdout's window lies, from the records' times (no I/O).
 
 See journal/holdout-split.md.
 """
 
 import math
 from dataclasses import dataclass
+from datetime import date, timedelta
+from functools import cached_property
 
 import numpy as np
 
@@ -29,13 +31,23 @@ _NEWEST_QUANTILE = 0.999
 """Not the maximum, which one wrong date would move."""
 _MAX_DAYS_AHEAD = 5 * 365
 """Of the 90th percentile. A later time is a placeholder, such as 9999-12-31, or a mistake."""
+_MAX_FUTURE_SHARE = 0.9
+"""If more records are dated after the clock, all dates are shifted or the clock is wrong, so it is ignored."""
+_MIN_GAP_DAYS = 21
+_MIN_GAP_RATIO = 10
+_MAX_ISOLATED_DAYS = 14
+_MAX_ISOLATED_SHARE = 0.25
 _PENDING_PERIOD_DAYS = 7
 _MIN_MATURE_SHARE = 0.25
 _TAIL_DAYS = (7, 30)
 """Whole weeks, or nearly, since the fraud rate depends on the hour and the weekday."""
 _MIN_DEFICIT_DEVIATIONS = 3.5
+_PENDING_DEFICIT_SHARE = 0.5
+_NEGLIGIBLE_DEFICIT_SHARE = 0.1
 _BIN_COUNT = 100
 _UNLABELLED_SHARE_TOLERANCE = 0.05
+_MIN_LABELLED_RATIO = 0.5
+_MAX_FRAUD_EXCESS = 1.25
 _MAX_WINDOW_SHARE = 1 / 3
 _MAX_WINDOW_DAYS = 28
 """Also of the gap before it. Banks with long histories of different lengths thus hold out the same weeks."""
@@ -50,6 +62,10 @@ class Timeline:
     labels: Labels
     stride: int
     """Records per sampled record."""
+    max_valid_time: int
+    """Later records count as misdated, and are not in the sample."""
+    max_clock_time: int
+    """No correct time is later, in any time zone. UNLIMITED_TIME if the clock is ignored."""
 
     @property
     def newest_time(self) -> int:
@@ -61,42 +77,64 @@ class Timeline:
         mature_count = np.count_nonzero(times < self.newest_time - DEFAULT_MATURITY_DAYS * _DAY)
         return bool(mature_count < _MIN_MATURE_SHARE * len(times))
 
-    def _has_fraud_deficit(self) -> bool:
-        """Return whether the last days have under half the fraud rate of the older records, as pending labels cause."""
-        is_labelled = (self.labels != Label.UNKNOWN) & (self.times < self._find_labelled_end())
+    def _count_tail_frauds(self) -> list[tuple[float, int]]:
+        """For each of _TAIL_DAYS, return the fraud count that the older records' rate predicts, and the actual one."""
+        is_labelled = (self.labels != Label.UNKNOWN) & (self.times < self.labelled_end)
         times, is_fraud = self.times[is_labelled], self.labels[is_labelled] == Label.FRAUD
-        old_count = len(times) // 2
+        old_count, counts = len(times) // 2, []
         for day_count in _TAIL_DAYS if old_count else ():
             if (start := int(np.count_nonzero(times <= _get_newest_time(times) - day_count * _DAY))) >= old_count:
-                expected, actual = is_fraud[:old_count].mean() * (len(times) - start), is_fraud[start:].sum()
-                if expected - actual > max(expected / 2, _MIN_DEFICIT_DEVIATIONS * math.sqrt(expected)):
-                    return True
-        return False
+                counts.append((float(is_fraud[:old_count].mean()) * (len(times) - start), int(is_fraud[start:].sum())))
+        return counts
 
-    def select_maturity_days(self, configured_days: float | None, is_default_waived: bool) -> float:
-        """The default period is never waived if the last days lack frauds."""
-        if configured_days is not None:
-            return configured_days
-        return 0 if is_default_waived and not self._has_fraud_deficit() else DEFAULT_MATURITY_DAYS
+    def has_fraud_deficit(self, min_share: float = _PENDING_DEFICIT_SHARE) -> bool:
+        """Return whether the last days lack over `min_share` of the usual frauds, as pending labels cause."""
+        return any(
+            expected - actual > max(min_share * expected, _MIN_DEFICIT_DEVIATIONS * math.sqrt(expected))
+            for expected, actual in self._count_tail_frauds()
+        )
+
+    def has_usual_fraud_rate(self) -> bool:
+        """Return whether the last days have enough frauds to show a deficit, and show none."""
+        min_count = (_MIN_DEFICIT_DEVIATIONS / _PENDING_DEFICIT_SHARE) ** 2
+        is_testable = any(expected >= min_count for expected, _ in self._count_tail_frauds())
+        return is_testable and not self.has_fraud_deficit(_NEGLIGIBLE_DEFICIT_SHARE)
+
+    def find_period_start(self, maturity_days: float) -> int:
+        """The period ends at the newest record, since the labels of an export are no newer than the export."""
+        return self.newest_time - round(maturity_days * _DAY)
 
     def find_mature_end(self, maturity_days: float) -> int:
-        """The period ends at the newest record, since the labels of an export are no newer than the export."""
-        end = self.newest_time - round(maturity_days * _DAY) if maturity_days else UNLIMITED_TIME
-        return max(MISSING_TIME + 1, min(end, self._find_labelled_end()))
+        end = self.find_period_start(maturity_days) if maturity_days else UNLIMITED_TIME
+        return max(MISSING_TIME + 1, min(end, self.labelled_end))
 
-    def _find_labelled_end(self) -> int:
-        """Return the time after which more labels than usual are unknown, so that frauds are overrepresented."""
+    @cached_property
+    def labelled_end(self) -> int:
+        """The time from which unknown labels are pending, so that the known ones overrepresent frauds.
+
+        A higher share of unknown labels that does not distort the fraud rate, as of declined payments, ends nothing.
+        """
         starts = np.unique(self.times[:: math.ceil(len(self.times) / _BIN_COUNT)])
         bins = starts.searchsorted(self.times, "right") - 1
-        legitimate_counts, unknown_counts = (
-            np.bincount(bins[self.labels == label], minlength=len(starts))
-            for label in (Label.LEGITIMATE, Label.UNKNOWN)
+        legitimate_counts, fraud_counts, unknown_counts = (
+            np.bincount(bins[self.labels == label], minlength=len(starts)) for label in Label
         )
         if not legitimate_counts.any():
             return UNLIMITED_TIME
-        shares = np.where(legitimate_counts, unknown_counts / np.maximum(1, legitimate_counts + unknown_counts), np.inf)
-        max_share = np.quantile(shares[legitimate_counts > 0], 0.25) + _UNLABELLED_SHARE_TOLERANCE
-        return int([*starts[1:], UNLIMITED_TIME][np.flatnonzero(shares <= max_share)[-1]])
+        shares = legitimate_counts / np.maximum(1, legitimate_counts + unknown_counts)
+        usual_share = np.quantile(shares[legitimate_counts > 0], 0.75)
+        is_usual = (legitimate_counts > 0) & (shares >= usual_share - _UNLABELLED_SHARE_TOLERANCE)
+        if (index := np.flatnonzero(is_usual)[-1] + 1) == len(starts):
+            return UNLIMITED_TIME
+        if shares[-1] < _MIN_LABELLED_RATIO * usual_share:
+            return int(starts[index])
+        usual_odds = fraud_counts[:index].sum() / legitimate_counts[:index].sum()
+        is_distorted = (
+            usual_share > _MAX_FRAUD_EXCESS * shares[-1]
+            and fraud_counts[index:].sum() > _MAX_FRAUD_EXCESS * usual_odds * legitimate_counts[index:].sum()
+        )
+        is_recent = starts[index] > self.find_period_start(DEFAULT_MATURITY_DAYS)
+        return int(starts[index]) if is_distorted and is_recent else UNLIMITED_TIME
 
     def plan_pending_shares(self, mature_end: int) -> PendingShares | None:
         """Return the shares that give each week after `mature_end` the fraud rate of the final records.
@@ -131,10 +169,32 @@ def _get_newest_time(sorted_times: Times) -> int:
     return int(sorted_times[int(_NEWEST_QUANTILE * (len(sorted_times) - 1))])
 
 
-def create_timeline(times: Times, labels: Labels, stride: int = 1) -> Timeline | None:
-    """Return None unless most records have a time."""
+def format_day(time: int) -> str:
+    return str(date(1970, 1, 1) + timedelta(max(0, time // _DAY)))
+
+
+def _find_isolated_start(sorted_times: Times) -> int:
+    """Return the index from which a few days' records follow a long gap, as a wrong year or month causes."""
+    days, starts, counts = np.unique(sorted_times // _DAY, return_index=True, return_counts=True)
+    if not len(gaps := np.diff(days)):
+        return len(sorted_times)
+    max_count = min(_MAX_ISOLATED_DAYS * float(np.median(counts)), _MAX_ISOLATED_SHARE * len(sorted_times))
+    is_isolated = gaps > max(_MIN_GAP_DAYS, _MIN_GAP_RATIO * float(np.median(gaps)))
+    is_isolated &= len(sorted_times) - starts[1:] < max_count
+    return int(starts[1:][is_isolated].min(initial=len(sorted_times)))
+
+
+def create_timeline(times: Times, labels: Labels, stride: int, unix_time: float) -> Timeline | None:
+    """Return None unless most records have a time. The clock, `unix_time`, serves only to detect wrong dates."""
     rows = np.flatnonzero(times != MISSING_TIME)
+    if 2 * len(rows) <= len(times):
+        return None
     rows = rows[times[rows].argsort()]
-    if len(rows):
-        rows = rows[times[rows] <= np.int64(times[rows[len(rows) * 9 // 10]]) + _MAX_DAYS_AHEAD * _DAY]
-    return Timeline(times[rows], labels[rows], stride) if 2 * len(rows) > len(times) else None
+    sorted_times, max_clock_time = times[rows], int(unix_time // 60) + _DAY
+    if np.mean(sorted_times > max_clock_time) > _MAX_FUTURE_SHARE:
+        max_clock_time = UNLIMITED_TIME
+    max_time = min(max_clock_time, int(sorted_times[len(rows) * 9 // 10]) + _MAX_DAYS_AHEAD * _DAY)
+    sorted_times = sorted_times[sorted_times <= max_time]
+    if (count := _find_isolated_start(sorted_times)) < len(sorted_times):
+        max_time = int(sorted_times[count - 1]) + _MIN_GAP_DAYS * _DAY
+    return Timeline(sorted_times[:count], labels[rows[:count]], stride, max_time, max_clock_time)

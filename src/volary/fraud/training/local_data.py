@@ -13,10 +13,11 @@ from volary.fraud.records.loader import LocalData, LocalRecords
 from volary.fraud.records.source import RecordSource
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
+from volary.protocol.monitoring import SplitProblem
 
 logger = logging.getLogger(__name__)
 
-DataProblem: TypeAlias = Literal["refresh_failed", "no_records"]
+DataProblem: TypeAlias = Literal["refresh_failed", "no_records"] | SplitProblem
 
 _POLL_INTERVAL_SECONDS = 1.0
 _RETRY_INTERVAL_SECONDS = 60.0
@@ -34,13 +35,17 @@ def log_warnings(records: LocalRecords) -> None:
     if state.fraction and not state.is_later_than_training:
         cause = "its window was partly trained on" if state.window else "no `data.time_column` orders the records"
         logger.warning(f"the holdout is a random split, which can overstate the quality on future records: {cause}")
-    if state.window and state.window.start >= state.mature_end:
-        logger.warning("every record with a final label was already trained on; the holdout is empty until more mature")
+    for warning in records.warnings:
+        logger.warning("%s", warning.message, extra={"problem": warning.problem})
     if (state.configured_maturity_days, state.maturity_days) == (None, 0):
         logger.warning(
             "all labels count as final, since the history began short and its last days do not lack frauds;"
             " set `data.label_maturity_days` if frauds are reported late"
         )
+
+
+def get_data_problem(records: LocalRecords) -> DataProblem | None:
+    return "refresh_failed" if records.errors else next((warning.problem for warning in records.warnings), None)
 
 
 class StreamingOptimizer:
@@ -137,7 +142,7 @@ class StreamingOptimizer:
         for message in records.errors:
             logger.error("some data is unusable and left out", extra={"error": message})
         self._retry_time = time.monotonic() + _RETRY_INTERVAL_SECONDS if records.errors else None
-        self._on_problem("refresh_failed" if records.errors else None)
+        self._on_problem(get_data_problem(records))
         logger.info("the data was refreshed", extra=records.describe_records())
         log_warnings(records)
         return records

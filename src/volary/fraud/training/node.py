@@ -21,7 +21,7 @@ from volary.fraud.model.network import FraudModel, ModelSpecification, decode_sp
 from volary.fraud.model.warm_start import is_untrained_reference_model
 from volary.fraud.records.loader import DataConfig, LocalData, LocalRecords
 from volary.fraud.training.controller import UpdateController
-from volary.fraud.training.local_data import StreamingOptimizer, log_warnings
+from volary.fraud.training.local_data import StreamingOptimizer, get_data_problem, log_warnings
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
 from volary.fraud.training.private.gradient import PrivateSampling
@@ -138,6 +138,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     on_refresh = functools.partial(set_holdout, trainer, model)
     on_refresh(records)
     log_warnings(records)
+    trainer.set_data_problem(get_data_problem(records))
     with (
         trainer,
         StreamingOptimizer(

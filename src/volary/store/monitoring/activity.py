@@ -116,7 +116,7 @@ class ActivityTracker:
                 outcome,
                 discard_counts,
                 dict(history.rejection_counts),
-                report.data_problem,
+                report.data_problem or report.split_problem,
             )
 
         member_ids = filter(scope.includes_trainer, self._membership.roster.select_members(Role.TRAINER))
