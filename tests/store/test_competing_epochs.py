@@ -86,3 +86,18 @@ async def test_store_of_an_ended_epoch_halts_at_the_first_reader_of_the_new_one(
         await cluster.start_replicas(0, 1, 2)
         with pytest.raises(UnavailableError, match=Reason.HALTED):
             await (await cluster.connect(OBSERVER_ID, timeout=0, witness=witness)).poll_head()
+
+
+async def test_client_follows_restores_at_disjoint_replicas_and_counts_only_their_refusals(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions()
+        await wait_for_copies(cluster, 1)
+        client = await cluster.connect(OBSERVER_ID)
+        await client.follow_roster("")
+        for index in (0, 1):
+            epoch = (await restore_store(cluster, indices=[index])).epoch
+            assert (await client.poll_head()).head.version == epoch
+            await client.follow_roster("")
+            assert client.replica_list.urls == {cluster.urls[index]}
+        await (new_client := await cluster.connect(cluster.admin_id)).get_roster()
+        assert await new_client.get_record_block(0) is None

@@ -105,6 +105,8 @@ class ReplicaSet:
         self._leaves_busy_urls = leaves_busy_urls
         self.failure_count = 0
         self.is_link_slow = False
+        self.get_majority_size: Callable[[], float] = lambda: math.inf
+        """Of the roster's replicas. After a restore that omits some, that can be below half of the URLs."""
         self._endpoints: dict[str, Endpoint] = {}
         self._stall_timeout = _DecayingMaximum(_TIMEOUT_HALF_LIFE_SECONDS)
         self._call_duration = _DecayingMaximum(_DURATION_HALF_LIFE_SECONDS)
@@ -298,7 +300,9 @@ class ReplicaSet:
             attempt.url: StallError(f"no progress for {attempt.stall_timeout:.1f} s") for attempt in race.attempts
         }
         for group in _group_equal_errors(error for error in errors.values() if not is_transient(error))[:1]:
-            if 2 * len(group) >= len(self._endpoints) - self._count_blocked_urls(errors):
+            if len(group) >= min(
+                self.get_majority_size(), (len(self._endpoints) - self._count_blocked_urls(errors)) / 2
+            ):
                 raise group[0]
         if is_expired:
             causes = "; ".join(f"{url}: {error}" for url, error in errors.items())

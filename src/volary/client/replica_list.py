@@ -18,6 +18,8 @@ class ReplicaList(msgspec.Struct, frozen=True):
     fingerprints: frozenset[str] = frozenset()
     removed_urls: frozenset[str] = frozenset()
     trusted_roster: TrustedRoster | None = None
+    omitted_urls: frozenset[str] = frozenset()
+    """A restore has left them out without revoking them, so a later one may serve there."""
 
     def apply_roster(self, roster: Roster) -> "ReplicaList":
         if roster.number < self.roster_number:
@@ -25,8 +27,11 @@ class ReplicaList(msgspec.Struct, frozen=True):
         replicas = roster.select_members(Role.REPLICA).values()
         urls = frozenset(member.url for member in replicas if member.url)
         fingerprints = frozenset(fingerprint for member in replicas for fingerprint in member.fingerprints)
+        removed_urls, omitted_urls = self.removed_urls | self.urls, self.omitted_urls
+        if roster.epoch_number > max(0, self.roster_number):
+            removed_urls, omitted_urls = self.removed_urls, self.omitted_urls | self.urls
         return ReplicaList(
-            roster.number, urls, fingerprints, (self.removed_urls | self.urls) - urls, self.trusted_roster
+            roster.number, urls, fingerprints, removed_urls - urls, self.trusted_roster, omitted_urls - urls
         )
 
     def select_urls(self, configured_urls: Set[str]) -> tuple[Set[str], Set[str]]:
@@ -34,10 +39,10 @@ class ReplicaList(msgspec.Struct, frozen=True):
 
         If no roster listed any configured URL, those are taken to be forwarders, and are preferred.
         """
-        unlisted_urls = configured_urls - self.urls - self.removed_urls
+        unlisted_urls = configured_urls - self.urls - self.removed_urls - self.omitted_urls
         if unlisted_urls == configured_urls:
-            return unlisted_urls, self.urls
-        return unlisted_urls | self.urls, frozenset()
+            return unlisted_urls, self.urls | self.omitted_urls
+        return unlisted_urls | self.urls, self.omitted_urls
 
 
 def check_replica_url(url: str) -> str:

@@ -133,6 +133,9 @@ class StoreClient:
         self._signer = Signer(config.credentials)
         self._trust = RosterTrust(self.verifier, self._read_path, lambda: self.replicas.urls, config.credentials)
         self._replica_list = ReplicaList()
+        self.replicas.get_majority_size = lambda: (
+            self._trust.trusted.quorum.threshold if self._trust.trusted else math.inf
+        )
         self._cached_manifest = b""
         self._fresh_head_time = -math.inf
         self._fresh_outcome = "", -math.inf
