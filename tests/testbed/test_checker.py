@@ -1,9 +1,11 @@
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
-from volary.testbed.checking.checker import find_violations
+from volary.testbed.checking.checker import GATE_WAIT_ISSUE, find_violations
 from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
@@ -20,6 +22,7 @@ from volary.testbed.checking.history import (
     PinEvent,
     ReadEvent,
     RecomputationEvent,
+    RecoveryStartEvent,
     RefusalEvent,
     RejectedEntry,
     StartEvent,
@@ -27,6 +30,7 @@ from volary.testbed.checking.history import (
     SubmitEvent,
 )
 from volary.testbed.checking.record import RunRecord
+from volary.testbed.faults.summary import list_fault_errors
 
 RESTART = [NodeEvent("a/1", Role.TRAINER, False, time=10), NodeEvent("a/1", Role.TRAINER, True, time=11)]
 OLD_DISK = [FaultEvent("old_disk", "a/1", time=10), FaultEndEvent("old_disk", "a/1", 0, time=11)]
@@ -169,11 +173,32 @@ def test_commit_gap_counts_only_with_majority_and_honest_trainers(stopped_nodes,
     assert find_codes([*create_history(stop_time=100), *events], create_chain()) == expected_codes
 
 
-@pytest.mark.parametrize(("has_restarted", "expected_codes"), [(False, {"commit_gap"}), (True, set())])
-def test_commit_gap_does_not_count_while_the_gate_waits(has_restarted, expected_codes):
+@pytest.mark.parametrize(
+    ("has_restarted", "return_time", "expected_issue"),
+    [(False, 150, None), (True, 150, GATE_WAIT_ISSUE), (True, 50, GATE_WAIT_ISSUE), (True, 30, None)],
+)
+def test_commit_gap_counts_while_the_gate_waits_and_names_the_issue(has_restarted, return_time, expected_issue):
     events = [NodeEvent(f"store-{index}/replica", Role.REPLICA, False, time=10) for index in range(2)]
     events.append(NodeEvent("store-0/replica", Role.REPLICA, True, has_restarted, time=12))
-    assert find_codes([*create_history(stop_time=100), *events], create_chain()) == expected_codes
+    events.append(NodeEvent("store-1/replica", Role.REPLICA, True, True, time=return_time))
+    [violation] = find_violations(RunRecord([*create_history(stop_time=100), *events], create_chain()))
+    assert (violation.promise, violation.code, violation.known_issue) == (5, "commit_gap", expected_issue)
+    assert "for 88.0 s" in violation.message and ("start gate" in violation.message) == has_restarted
+    assert (Path(__file__).parents[2] / GATE_WAIT_ISSUE).exists()
+
+
+@pytest.mark.parametrize(
+    ("end_time", "error", "outage_seconds", "expected_count"),
+    [(65, None, 0, 0), (79, None, 0, 1), (None, None, 0, 1), (79, "not ready", 0, 1), (79, None, 20, 0)],
+)
+def test_recovery_is_limited_while_the_replicas_have_a_quorum(end_time, error, outage_seconds, expected_count):
+    events = [RecoveryStartEvent("wiped_disk", "storage-0/storage", 1, time=10)]
+    for is_up, time in ((False, 20), (True, 20 + outage_seconds)):
+        events += [NodeEvent(f"store-{index}/replica", Role.REPLICA, is_up, is_up, time=time) for index in range(3)]
+    if end_time:
+        events.append(FaultEndEvent("wiped_disk", "storage-0/storage", 1, error=error, time=end_time))
+    record = RunRecord([*create_history(stop_time=100), *events], create_chain())
+    assert len(list_fault_errors(record)) == expected_count
 
 
 @pytest.mark.parametrize(

@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 
 import msgspec
@@ -51,7 +52,7 @@ FAULTS = [
 def test_promises_hold_under_faults(tmp_path):
     faults = [{"at_seconds": at, "kind": kind, "target": target, "duration_seconds": 2} for at, kind, target in FAULTS]
     result = run_testbed(tmp_path, msgspec.toml.encode(SCENARIO | {"faults": faults}).decode())
-    if "traffic shaping is unavailable" in result.stderr:
+    if "traffic shaping is unavailable" in result.stderr and os.environ.get("CI") != "true":
         pytest.skip(result.stderr)
     report = read_report(tmp_path, result)
     proven_kinds = {fault["kind"] for fault in report["faults"] if fault["evidence"]}

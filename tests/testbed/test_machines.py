@@ -12,10 +12,11 @@ from tests.support.testbed import create_environment, read_lines
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
-from volary.testbed.checking.checker import find_commit_gaps, find_violations
+from volary.testbed.checking.checker import GATE_WAIT_ISSUE, find_commit_gaps, find_violations
 from volary.testbed.checking.history import (
     AckEvent,
     ChainEntry,
+    FaultEndEvent,
     HistoryWriter,
     MergedEntry,
     NodeEvent,
@@ -87,6 +88,21 @@ def test_commit_gaps_exclude_the_startup_and_an_outage_with_a_torn_write(tmp_pat
     start = StartEvent(buffer_size=1, max_staleness=1, replica_count=1, time=1000)
     history = merge_histories([read_history(path), trainer_events], start, StopEvent(time=1200))
     assert list(find_commit_gaps(RunRecord(history, []))) == [(1000, 1020)]
+
+
+def test_power_loss_of_the_replicas_machines_is_a_restart_and_not_a_pause(tmp_path):
+    histories = [[NodeEvent("bank/trainer", Role.TRAINER, True, time=900)]]
+    for index, return_time in enumerate((1021, 1021, 1096)):
+        path, node = tmp_path / f"{index}.jsonl", f"store-{index}/replica"
+        with contextlib.closing(HistoryWriter(path)) as writer:
+            writer.record_event(NodeEvent(node, Role.REPLICA, True, time=900))
+            os.utime(path, (1020, 1020))
+            record_outage(path, writer, index)
+        events = [event for event in read_history(path) if not isinstance(event, FaultEndEvent)]
+        histories.append([*events, NodeEvent(node, Role.REPLICA, True, time=return_time)])
+    start = StartEvent(buffer_size=1, max_staleness=1, replica_count=3, time=1000)
+    [violation] = find_violations(RunRecord(merge_histories(histories, start, StopEvent(time=1100)), []))
+    assert violation.known_issue == GATE_WAIT_ISSUE and "waited 75.0 s" in violation.message
 
 
 @pytest.mark.parametrize("clock_offset", [-0.3, 0.0, 0.3])

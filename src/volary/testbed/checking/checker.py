@@ -12,7 +12,7 @@ from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.placement import COPY_COUNT
 from volary.protocol.roster import Role
-from volary.testbed.checking.availability import ReplicaAvailability
+from volary.testbed.checking.availability import count_quorum_seconds, find_available_intervals
 from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
@@ -34,6 +34,7 @@ from volary.testbed.checking.record import RunRecord
 from volary.testbed.scenario.faults import SEQUENCE_KINDS, STATE_LOSS_KINDS, Kind
 
 MAX_COMMIT_GAP_SECONDS = 60.0
+GATE_WAIT_ISSUE = "journal/bugs/running-majority-waits.md"
 _PAYLOAD_LOSS_KINDS = (*STATE_LOSS_KINDS, *SEQUENCE_KINDS, Kind.CORRUPTED_BLOB)
 _READABLE_SLICE_KINDS = (Kind.CLOCK_SKEW, Kind.FULL_DISK)
 """A storage node with such a fault must still deliver its slices."""
@@ -43,6 +44,8 @@ class Violation(msgspec.Struct, frozen=True):
     promise: int
     code: str
     message: str
+    known_issue: str | None = None
+    """The file that describes its cause, if the injected faults prove that cause. It is a violation all the same."""
 
 
 def find_violations(record: RunRecord) -> list[Violation]:
@@ -302,7 +305,8 @@ def _check_recomputation(record: RunRecord) -> Iterator[Violation]:
 def _check_trainer_progress(record: RunRecord) -> Iterator[Violation]:
     """Other trainers can fill every buffer, so a trainer that a fault has blocked for good causes no commit gap."""
     cutoff_time = record.stop_time - MAX_COMMIT_GAP_SECONDS
-    if not any(start < cutoff_time and end == record.stop_time for start, end in _find_available_intervals(record)):
+    intervals = find_available_intervals(record, trainer_count=record.start.buffer_size, needs_quorum=True)
+    if not any(start < cutoff_time and end == record.stop_time for start, end in intervals):
         return
     node_events = {event.node: event for event in record.select_events(NodeEvent) if event.time < record.stop_time}
     reads: list[ReadEvent | AppliedEvent] = [*record.select_events(ReadEvent), *record.select_events(AppliedEvent)]
@@ -320,37 +324,20 @@ def _check_trainer_progress(record: RunRecord) -> Iterator[Violation]:
 
 
 def _check_commit_gaps(record: RunRecord) -> Iterator[Violation]:
+    """The start gate explains a gap only if the rest of it is within the limit."""
     for start_time, end_time in find_commit_gaps(record):
-        if end_time - start_time > MAX_COMMIT_GAP_SECONDS:
-            offset = start_time - record.start.time
-            yield Violation(
-                5, "commit_gap", f"nothing was merged for {end_time - start_time:.1f} s from {offset:.1f} s"
-            )
+        if (gap_seconds := end_time - start_time) <= MAX_COMMIT_GAP_SECONDS:
+            continue
+        message = f"nothing was merged for {gap_seconds:.1f} s from {start_time - record.start.time:.1f} s"
+        quorum_seconds = count_quorum_seconds(record, start_time, end_time)
+        if not math.isclose(quorum_seconds, gap_seconds):
+            message += f", of which the start gate waited {gap_seconds - quorum_seconds:.1f} s for an absent replica"
+        yield Violation(5, "commit_gap", message, GATE_WAIT_ISSUE if quorum_seconds <= MAX_COMMIT_GAP_SECONDS else None)
 
 
 def find_commit_gaps(record: RunRecord) -> Iterator[tuple[float, float]]:
     """Yield the intervals with no merge in which a majority of replicas and K honest trainers were up."""
-    for start_time, end_time in _find_available_intervals(record):
+    intervals = find_available_intervals(record, trainer_count=record.start.buffer_size, needs_quorum=False)
+    for start_time, end_time in intervals:
         merge_times = [time for time in record.merge_times if start_time < time < end_time]
         yield from itertools.pairwise([start_time, *merge_times, end_time])
-
-
-def _find_available_intervals(record: RunRecord) -> Iterator[tuple[float, float]]:
-    replicas = ReplicaAvailability(record.start.replica_count)
-    trainer_ids: set[str] = set()
-    attackers = set(record.start.attackers)
-    available_since = math.inf
-    for event in record.select_events(NodeEvent):
-        if event.time >= record.stop_time or event.node in attackers:
-            continue
-        if event.role is Role.REPLICA:
-            replicas.apply_event(event)
-        elif event.role is Role.TRAINER:
-            (trainer_ids.add if event.is_up else trainer_ids.discard)(event.node)
-        if replicas.has_majority and len(trainer_ids) >= record.start.buffer_size:
-            available_since = min(available_since, event.time)
-        elif available_since < math.inf:
-            yield available_since, event.time
-            available_since = math.inf
-    if available_since < math.inf:
-        yield available_since, record.stop_time

@@ -43,6 +43,8 @@ class NodeEvent(Event, frozen=True, tag="node"):
     is_up: bool
     has_restarted: bool = False
     """It is up again, in another process than before."""
+    is_port_closed: bool = False
+    """It is down because its process has stopped, so its machine refuses connections."""
 
 
 class FaultEvent(Event, frozen=True, tag="fault"):
@@ -50,6 +52,14 @@ class FaultEvent(Event, frozen=True, tag="fault"):
     target: str
     number: int = 0
     """The nodes that one fault affects share it."""
+
+
+class RecoveryStartEvent(Event, frozen=True, tag="recovery_start"):
+    """The fault at a replica or storage node is undone. Its FaultEndEvent follows once the node is ready."""
+
+    kind: str
+    target: str
+    number: int
 
 
 class FaultEndEvent(Event, frozen=True, tag="fault_end"):
@@ -201,6 +211,7 @@ HistoryEvent: TypeAlias = (
     | StopEvent
     | NodeEvent
     | FaultEvent
+    | RecoveryStartEvent
     | FaultEndEvent
     | SubmitEvent
     | AckEvent

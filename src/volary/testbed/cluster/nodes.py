@@ -52,7 +52,8 @@ class Node:
         (self._outage_causes.add if is_active else self._outage_causes.discard)(cause)
         if self.is_up != was_up:
             has_restarted, self._has_exited = self.is_up and self._has_exited, self._has_exited and not self.is_up
-            self.history.record_event(NodeEvent(self.member_id, self.role, self.is_up, has_restarted))
+            is_port_closed = "stopped" in self._outage_causes
+            self.history.record_event(NodeEvent(self.member_id, self.role, self.is_up, has_restarted, is_port_closed))
 
     def start_process(self) -> None:
         """Does nothing if the node is running."""

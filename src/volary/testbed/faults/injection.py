@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from volary.concurrency import Notifier
 from volary.protocol.roster import Role
 from volary.testbed.checking.availability import ReplicaAvailability
-from volary.testbed.checking.history import FaultEndEvent, NodeEvent, read_history
+from volary.testbed.checking.history import FaultEndEvent, NodeEvent, RecoveryStartEvent, read_history
 from volary.testbed.cluster.cluster import Cluster
 from volary.testbed.cluster.monitor import MONITOR_ID
 from volary.testbed.cluster.nodes import Node
@@ -109,8 +109,12 @@ async def run_fault(fault: Fault) -> None:
 
 
 async def _wait_for_recovery(fault: Fault) -> float:
-    """Return the seconds until the server is ready. The timeout runs only while a majority of the replicas is up."""
+    """Return the seconds until the server is ready. The timeout runs only while the replicas have a quorum.
+
+    One of several machines lacks the other replicas' events, so there `list_fault_errors` applies the limit.
+    """
     start_time, member_id = time.monotonic(), fault.node.member_id
+    fault.cluster.history.record_event(RecoveryStartEvent(fault.spec.kind, member_id, fault.number))
     while True:
         try:
             async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
@@ -119,18 +123,18 @@ async def _wait_for_recovery(fault: Fault) -> float:
                 else:
                     await fault.probes[member_id].wait_for_recovery()
         except TimeoutError:
-            if await asyncio.to_thread(_is_majority_up, fault.cluster):
+            if await asyncio.to_thread(_has_quorum, fault.cluster):
                 raise FaultError(f"not ready {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
         else:
             return time.monotonic() - start_time
 
 
-def _is_majority_up(cluster: Cluster) -> bool:
+def _has_quorum(cluster: Cluster) -> bool:
     availability = ReplicaAvailability(len(cluster.replica_urls))
     for event in read_history(cluster.paths.history):
         if isinstance(event, NodeEvent) and event.role is Role.REPLICA:
             availability.apply_event(event)
-    return availability.has_majority
+    return availability.has_quorum
 
 
 def _get_queue(spec: FaultSpec) -> Role:

@@ -11,9 +11,11 @@ import msgspec
 import numpy as np
 
 from volary.protocol.roster import Role, get_bank
+from volary.testbed.checking.availability import count_quorum_seconds
 from volary.testbed.checking.checker import find_commit_gaps
-from volary.testbed.checking.history import FaultEndEvent, FaultEvent, NodeEvent
+from volary.testbed.checking.history import FaultEndEvent, FaultEvent, NodeEvent, RecoveryStartEvent
 from volary.testbed.checking.record import RunRecord
+from volary.testbed.faults.fault import RECOVERY_TIMEOUT_SECONDS
 
 FAILOVER_SECONDS = 5.0
 """Acknowledgement delays are those of updates submitted within this time from the start of a fault."""
@@ -41,8 +43,17 @@ class FaultSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def list_fault_errors(record: RunRecord) -> list[str]:
-    events = record.select_events(FaultEndEvent)
-    return [f"Fault {event.kind} at {event.target}: {event.error}" for event in events if event.error is not None]
+    errors = [(event.kind, event.target, event.error) for event in record.select_events(FaultEndEvent) if event.error]
+    ends = {(event.number, event.target): event for event in record.select_events(FaultEndEvent)}
+    for start in record.select_events(RecoveryStartEvent):
+        end = ends.get((start.number, start.target))
+        seconds = count_quorum_seconds(record, start.time, end.time if end else record.stop_time)
+        if seconds > RECOVERY_TIMEOUT_SECONDS and not (end and end.error):
+            error = (
+                f"not ready for {seconds:.1f} s after the fault's end, the limit is {RECOVERY_TIMEOUT_SECONDS:.0f} s"
+            )
+            errors.append((start.kind, start.target, error))
+    return [f"Fault {kind} at {target}: {error}" for kind, target, error in errors]
 
 
 def summarize_faults(record: RunRecord, fast_trainer_ids: Container[str] = ()) -> list[FaultSummary]:

@@ -2,11 +2,15 @@
 
 import asyncio
 import os
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from volary.testbed.checking.history import (
     FaultEndEvent,
     FaultEvent,
+    HistoryEvent,
     HistoryWriter,
     NodeEvent,
     get_ordering_time,
@@ -47,3 +51,15 @@ def record_outage(history_path: Path, history: HistoryWriter, machine_index: int
     for member_id in nodes:
         history.record_event(FaultEndEvent(OUTAGE_KIND, member_id, number, "the machine's launcher restarted"))
     return down_time
+
+
+def mark_restarts(history: Iterable[HistoryEvent]) -> Iterator[HistoryEvent]:
+    """A restarted launcher records its nodes' starts as their first ones."""
+    interrupted_ids = set()
+    for event in history:
+        if isinstance(event, FaultEvent) and event.kind == OUTAGE_KIND:
+            interrupted_ids.add(event.target)
+        elif isinstance(event, NodeEvent) and event.is_up and event.node in interrupted_ids:
+            interrupted_ids.remove(event.node)
+            event = replace(event, has_restarted=True)
+        yield event

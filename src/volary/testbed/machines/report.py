@@ -25,6 +25,7 @@ from volary.testbed.checking.history import (
 )
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.cluster.cluster import get_link_rates
+from volary.testbed.machines.outages import mark_restarts
 from volary.testbed.machines.plan import Plan, load_plan
 from volary.testbed.machines.results import MachineResult, extract_logs, read_results, restore_update_ids
 from volary.testbed.models.baselines import Baselines
@@ -66,7 +67,7 @@ def merge_histories(
     bounds: list[HistoryEvent] = [start, stop]
     return [
         replace(event, time=max(event.time, start.time)) if isinstance(event, NodeEvent) else event
-        for event in heapq.merge(*histories, bounds, key=get_ordering_time)
+        for event in heapq.merge(*map(mark_restarts, histories), bounds, key=get_ordering_time)
     ]
 
 

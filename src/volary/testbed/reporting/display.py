@@ -60,7 +60,11 @@ def print_summary(console: Console, report: Report) -> None:
     for label, text in _list_summary_rows(report):
         table.add_row(label, text)
     console.print("", table, sep="\n")
-    failures = [f"Promise {item.promise} broken, {item.code}: {item.message}" for item in report.violations]
+    failures = [
+        f"Promise {item.promise} broken, {item.code}: {item.message}"
+        + (f" (known issue: {item.known_issue})" if item.known_issue else "")
+        for item in report.violations
+    ]
     for failure in [*report.unexpected_exits, *report.fault_errors, *failures][:_MAX_LISTED_FAILURES]:
         console.print(failure, style="red")
     if not failures:
