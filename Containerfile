@@ -8,7 +8,7 @@ COPY scripts/install-etcd.sh scripts/
 COPY README.md pyproject.toml requirements.lock ./
 COPY src src
 RUN python3 -m venv /opt/volary \
-    && /opt/volary/bin/pip install --no-cache-dir --constraint requirements.lock . \
+    && /opt/volary/bin/pip install --no-cache-dir --constraint requirements.lock '.[privacy]' \
     && scripts/install-etcd.sh \
     && install -m 755 .tools/bin/etcd /opt/volary/bin/
 

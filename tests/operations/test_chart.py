@@ -2,6 +2,7 @@
 
 import json
 import re
+from urllib.parse import urlsplit
 
 import pytest
 import typer
@@ -13,6 +14,7 @@ from volary.fraud.training.node import TrainConfig
 from volary.storage.config import StorageConfig
 from volary.store.config import StoreConfig
 
+DATA_TABLE = '[data]\npath = "/data"'
 TEMPLATES = "".join(path.read_text() for path in sorted((ROOT / "deploy/helm/volary/templates").iterdir()))
 
 
@@ -36,20 +38,42 @@ def test_replica_that_waits_for_its_peers_is_reachable_and_is_not_restarted():
     assert "\n  publishNotReadyAddresses: true\n" in TEMPLATES
 
 
+def load_generated_config(directory, name, config_type, addition):
+    text = get_definition(name).replace('{{ include "volary.credentials" . }}', get_definition("credentials"))
+    text = re.sub(
+        r"{{- if not \(regexMatch `(.*)` \.node\.config\) }}\n(.*)\n{{- end }}",
+        lambda match: "" if re.search(match[1], addition) else match[2],
+        text,
+    )
+    text = re.sub(r"urls = {{.*", 'urls = ["https://a:7450"]', text).replace("{{ .node.config }}", addition)
+    text = re.sub(r"(?m)^{{.*", "", re.sub(r"url = {{.*", 'url = "https://a:7450"', text))
+    (path := directory / "node.toml").write_text(text)
+    return load_config(path, config_type)
+
+
 @pytest.mark.parametrize(
     ("name", "config_type", "addition"),
     [
         ("replicaConfig", StoreConfig, "[retention]"),
         ("storageConfig", StorageConfig, "step_thread_count = 2"),
-        ("trainerConfig", TrainConfig, '[data]\npath = "/data"'),
+        ("trainerConfig", TrainConfig, DATA_TABLE),
     ],
 )
 def test_generated_configuration_loads(tmp_path, name, config_type, addition):
-    text = get_definition(name).replace('{{ include "volary.credentials" . }}', get_definition("credentials"))
-    text = re.sub(r"urls = {{.*", 'urls = ["https://a:7450"]', text).replace("{{ .node.config }}", addition)
-    text = re.sub(r"(?m)^{{.*", "", re.sub(r"url = {{.*", 'url = "https://a:7450"', text))
-    (path := tmp_path / "node.toml").write_text(text)
-    assert load_config(path, config_type).credentials.private_key.parent == tmp_path
+    assert load_generated_config(tmp_path, name, config_type, addition).credentials.private_key.parent == tmp_path
+
+
+@pytest.mark.parametrize(("prefix", "expected_host"), [("", "::"), ("# ", "0.0.0.0")])
+def test_config_replaces_the_listen_addresses(tmp_path, prefix, expected_host):
+    addition = f'{prefix}etcd.listen_peer_url = "https://[::]:2380"'
+    replica = load_generated_config(tmp_path, "replicaConfig", StoreConfig, addition)
+    addition = f'{prefix}relay.listen_host = "::"\n{DATA_TABLE}'
+    trainer = load_generated_config(tmp_path, "trainerConfig", TrainConfig, addition)
+    assert urlsplit(replica.etcd.listen_peer_url).hostname == trainer.relay.listen_host == expected_host
+
+
+def test_image_can_train_under_a_privacy_policy():
+    assert "requirements.lock '.[privacy]'" in (ROOT / "Containerfile").read_text()
 
 
 def test_saved_roster_is_mounted_with_the_credentials():

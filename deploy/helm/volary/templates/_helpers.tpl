@@ -84,6 +84,7 @@ securityContext:
 
 {{/* Dotted keys, so that `config` can follow with both keys and tables. */}}
 {{- define "volary.credentials" -}}
+{{- with regexFind `(?m)^\s*\[\s*(credentials|etcd|relay)\s*\]` .node.config }}{{ fail (printf "`config` of %s cannot open the table %s: write dotted keys, such as relay.listen_host" $.name (trim .)) }}{{ end -}}
 credentials.authority_certificate = "authority.crt"
 credentials.certificate = "{{ .name }}.crt"
 credentials.private_key = "{{ .name }}.key"

@@ -1,7 +1,9 @@
 {{- define "volary.replicaConfig" -}}
 data_directory = "/var/lib/volary/store"
 genesis_directory = "genesis"
+{{- if not (regexMatch `(?m)^\s*etcd\.listen_peer_url\s*=` .node.config) }}
 etcd.listen_peer_url = "https://0.0.0.0:2380"
+{{- end }}
 {{ include "volary.credentials" . }}
 {{ .node.config }}
 {{- end -}}

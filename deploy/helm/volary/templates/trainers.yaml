@@ -8,7 +8,9 @@ replica_urls = {{ toJson .root.Values.replicaUrls }}
 state_directory = "/var/lib/volary/state"
 relay.url = {{ get $urls .name | toJson }}
 relay.peer_urls = {{ values $urls | sortAlpha | toJson }}
+{{- if not (regexMatch `(?m)^\s*relay\.listen_host\s*=` .node.config) }}
 relay.listen_host = "0.0.0.0"
+{{- end }}
 {{ include "volary.credentials" . }}
 {{ .node.config }}
 {{- end -}}
