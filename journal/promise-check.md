@@ -65,7 +65,7 @@ pending updates as `stale` whatever their age, which the manual now says.
 | Change | Reported |
 |---|---|
 | 20 edits of a passing history, such as a dropped update or a lower read | All |
-| The product without `fdatasync` | Lost payloads in both scenarios in which all servers lose power. Random overlapping faults missed it |
+| The product without `fdatasync` | Lost payloads in both scenarios in which all servers lose power. Random overlapping faults missed it. `tests/storage/test_power_loss.py` now catches it |
 | Clients that accept one signature | A forged outcome, an acknowledged update that was `unknown`, and a stalled store |
 
 Two runs with a false signer were incomplete and were repeated. In one, the patch no longer fitted a method. In the other, no client downloaded from the liar during that lie.

@@ -106,6 +106,7 @@ An independent tester (a model) saw the same assertion fail once on oversubscrib
 of 0.55 s or 2.1 s, or a garbage collection, before each of the exchange's 178 callbacks. The client promises no single tunnel, however: aiohttp silently repeats an idempotent request
 on a closed connection, and the roster's URL is tried through the proxy if its direct route fails. Nor did the count prove that the update took the tunnel, since that URL is reachable directly.
 The test now requires the update's bytes at the proxy, and allows one more tunnel for its four requests.
+The client has since replaced aiohttp with a pool of its own, which opens a second tunnel only after a stall or beside a concurrent request. The test excludes stalls and requires one tunnel again.
 
 **A deadlock instead of a failure.** Without its fix, `test_training_without_a_broadcast_is_refused` ran a forward pass on one rank, whose collective call waited for the other.
 A later hook now fails that pass first. The test fails in seconds if the check is removed.

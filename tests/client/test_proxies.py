@@ -36,6 +36,8 @@ def clear_environment(monkeypatch):
 
 
 async def test_store_is_reached_through_the_proxy_and_errors_omit_the_password(tmp_path, monkeypatch):
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 60)  # A stall on busy cores would open a second tunnel.
+    monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 60)
     async with Cluster(tmp_path) as cluster, ConnectProxy(cluster.urls[0]) as proxy:
         trainer_id = cluster.trainer_ids[0]
         credentials = cluster.consortium.credentials[trainer_id]
@@ -46,7 +48,7 @@ async def test_store_is_reached_through_the_proxy_and_errors_omit_the_password(t
             (header, payload), byte_count = cluster.create_update(trainer_id), proxy.byte_counts["up"]
             assert (await client.submit_update(header, payload)).trainer == trainer_id
         assert proxy.byte_counts["up"] - byte_count > len(payload)
-        assert proxy.connection_count <= 2  # Four requests share a tunnel. aiohttp may replace one that was closed.
+        assert proxy.connection_count == 1
         monkeypatch.setenv("HTTPS_PROXY", proxy.url.replace("https://", "http://user:outdated@"))
         async with StoreClient(config, timeout=0) as client:
             with pytest.raises(UnavailableError, match="status 407") as error:
