@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import sqlite3
 
 import numpy as np
@@ -12,7 +13,7 @@ from tests.support.retention import ModelCluster, create_retention
 from volary.client.download import download_version
 from volary.protocol.chain import Manifest, MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.update import compute_update_id
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.config import RetentionConfig
@@ -112,6 +113,28 @@ def test_checksums_follow_a_migration_and_a_deletion(tmp_path):
             check_answers(database)
             database.delete_versions(first_deleted_version)
             check_answers(database)
+
+
+def test_sqlite_below_the_minimum_is_refused_and_not_taken_for_damage(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite3, "sqlite_version_info", (3, 22, 0))
+    with pytest.raises(InputError, match=r"SQLite 3\.24"):
+        IndexDatabase(tmp_path / "index.sqlite")
+
+
+def test_statements_use_neither_filter_nor_update_from(tmp_path):
+    """They need SQLite 3.30 and 3.33."""
+    path, statements = tmp_path / "index.sqlite", []
+    append_versions(path, range(VERSION_COUNT))
+    with contextlib.closing(IndexDatabase(path)) as database:
+        for connection in (database._reader, database._writer):
+            connection.set_trace_callback(statements.append)
+        check_answers(database)
+        database.delete_versions(40)
+        database.set_archived_version(10)
+        database.delete_archived_outcomes(0)
+    outer_statements = [re.sub(r"(?s)\(SELECT.*\)", "", statement) for statement in statements]
+    assert statements and not [text for text in statements if "FILTER" in text]
+    assert not [text for text in outer_statements if re.match(r"(?s)UPDATE.*FROM", text)]
 
 
 @pytest.mark.parametrize("prefix", ["", DOWNGRADE_TO_0_6_0], ids=["current", "migrated"])

@@ -17,7 +17,7 @@ import msgspec
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
-from volary.store.metadata.sqlite_errors import SQLITE_ERRORS, is_database_damaged
+from volary.store.metadata.sqlite_errors import SQLITE_ERRORS, check_sqlite_version, is_database_damaged
 from volary.store.segments.catalog import Segment
 from volary.store.segments.encoding import SegmentManifests
 
@@ -49,7 +49,7 @@ INSERT INTO totals {_COMPUTE_TOTALS};
 """
 _SELECT_CANDIDATES = f"""
 SELECT coalesce(sum({_ROW_CHECKSUM}), 0) = coalesce((SELECT checksum FROM bucket_checksums WHERE bucket = :bucket), 0),
-    group_concat(version) FILTER (WHERE id_prefix = :prefix)
+    group_concat(CASE WHEN id_prefix = :prefix THEN version END)
 FROM outcomes WHERE id_prefix >= :bucket << {_BUCKET_SHIFT} AND id_prefix < (:bucket + 1) << {_BUCKET_SHIFT}
 """
 _CREATE_ARCHIVE_TABLE = "CREATE TABLE IF NOT EXISTS archive (id INTEGER PRIMARY KEY, last_version INTEGER NOT NULL)"
@@ -93,6 +93,7 @@ class IndexDatabase:
     """A call that finds damage sets `is_damaged` and raises UnavailableError. The owner then calls `recreate`."""
 
     def __init__(self, path: Path) -> None:
+        check_sqlite_version()
         self._path = path
         self.is_damaged = False
         with contextlib.suppress(UnavailableError):
@@ -234,10 +235,9 @@ class IndexDatabase:
 
     def _delete_outcomes(self, condition: str, parameters: tuple[int, ...]) -> None:
         self._writer.execute(
-            f"""UPDATE bucket_checksums SET checksum = checksum - deleted.total FROM (
-                SELECT id_prefix >> {_BUCKET_SHIFT} AS bucket, sum({_ROW_CHECKSUM}) AS total
-                FROM outcomes WHERE {condition} GROUP BY 1
-            ) AS deleted WHERE deleted.bucket = bucket_checksums.bucket""",
+            f"""INSERT INTO bucket_checksums
+            SELECT id_prefix >> {_BUCKET_SHIFT}, -sum({_ROW_CHECKSUM}) FROM outcomes WHERE {condition} GROUP BY 1
+            ON CONFLICT (bucket) DO UPDATE SET checksum = checksum + excluded.checksum""",
             parameters,
         )
         total = f"(SELECT coalesce(sum({_ROW_CHECKSUM}), 0) FROM outcomes WHERE {condition})"

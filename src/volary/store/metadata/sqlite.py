@@ -27,11 +27,11 @@ PRAGMA user_version = {SCHEMA_VERSION};
 COMMIT;
 """
 _CREATE_CHECKSUMS = """
-CREATE TABLE IF NOT EXISTS checksums (key BLOB PRIMARY KEY, revision INTEGER NOT NULL, checksum INTEGER NOT NULL)
+CREATE TABLE checksums (key BLOB PRIMARY KEY, revision INTEGER NOT NULL, checksum INTEGER NOT NULL)
 WITHOUT ROWID
 """
-"""A file of release 0.6.0 or earlier lacks this table."""
-_SELECT_BY_KEY = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? AND revision > ?"
+_SELECT_ALL = "SELECT key, value, revision FROM entries"
+_SELECT_BY_KEY = f"{_SELECT_ALL} WHERE key >= ? AND key < ? AND revision > ?"
 _SELECT_BY_REVISION = _SELECT_BY_KEY.replace("entries", "entries INDEXED BY entries_by_revision")
 
 
@@ -110,17 +110,23 @@ def _write_checksums(connection: sqlite3.Connection, rows: Sequence[tuple[bytes,
     connection.executemany("INSERT OR REPLACE INTO checksums VALUES (?, ?, ?)", checksums)
 
 
+def _add_checksums(connection: sqlite3.Connection) -> None:
+    """For a new file, or one of a release up to 0.6.0."""
+    connection.execute(_CREATE_CHECKSUMS)
+    rows = connection.execute(_SELECT_ALL).fetchall()
+    _write_checksums(connection, [row for row in rows if isinstance(row[1], bytes)])
+
+
 def _verify_entries(connection: sqlite3.Connection) -> None:
-    """Raise DatabaseError on damage, and add the checksums if there are none. Indexes cover keys and revisions."""
-    query = "SELECT key, value, revision, checksum FROM entries LEFT JOIN checksums USING (key, revision)"
-    rows = connection.execute(query).fetchall()
-    has_checksums = connection.execute("SELECT 1 FROM checksums").fetchone() is not None
-    if connection.execute("PRAGMA integrity_check").fetchall() != [("ok",)] or not all(
-        isinstance(value, bytes) and (not has_checksums or checksum == zlib.crc32(value))
-        for _, value, _, checksum in rows
+    """Raise DatabaseError unless the entries and the checksums match one to one."""
+    rows = connection.execute(_SELECT_ALL).fetchall()
+    checksums = set(connection.execute("SELECT key, revision, checksum FROM checksums"))
+    if (
+        connection.execute("PRAGMA integrity_check").fetchall() != [("ok",)]
+        or not all(isinstance(value, bytes) for _, value, _ in rows)
+        or checksums != {(key, revision, zlib.crc32(value)) for key, value, revision in rows}
     ):
         raise sqlite3.DatabaseError("the file is damaged; restore data_directory from a backup")
-    _write_checksums(connection, [row[:3] for row in rows if row[3] is None])
 
 
 def _open_database(path: Path) -> sqlite3.Connection:
@@ -135,7 +141,8 @@ def _open_database(path: Path) -> sqlite3.Connection:
             connection.executescript(_SCHEMA)
         with connection:
             connection.execute("BEGIN")
-            connection.execute(_CREATE_CHECKSUMS)
+            if not connection.execute("PRAGMA table_info(checksums)").fetchall():
+                _add_checksums(connection)
             _verify_entries(connection)
     except SQLITE_ERRORS as error:
         connection.close()

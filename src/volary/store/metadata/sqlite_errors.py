@@ -2,6 +2,10 @@
 
 import sqlite3
 
+from volary.protocol.errors import InputError
+
+MIN_SQLITE_VERSION = (3, 24)
+"""It added `ON CONFLICT ... DO UPDATE`. No statement of a replica may need a later one."""
 SQLITE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError)
 """The message of an error may quote a damaged schema, which `sqlite3` then fails to decode."""
 
@@ -15,6 +19,13 @@ _CORRUPTION_CODES = (
     sqlite3.SQLITE_TOOBIG,
 )
 _READ_FAILURE_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
+
+
+def check_sqlite_version() -> None:
+    """An older library's syntax errors would count as damage."""
+    if sqlite3.sqlite_version_info < MIN_SQLITE_VERSION:
+        minimum = ".".join(map(str, MIN_SQLITE_VERSION))
+        raise InputError(f"a replica needs SQLite {minimum} or later, and this Python uses {sqlite3.sqlite_version}")
 
 
 def is_database_damaged(error: Exception) -> bool:
