@@ -2,11 +2,11 @@
 
     python -m benchmarks.upgrade OLD_CHECKOUT DIRECTORY
 
-OLD_CHECKOUT is a clone of the earlier release after `make install`. It creates 3 replicas and the trainers, in a
-private network namespace. The replicas and their etcd are upgraded one at a time, and one phase later the trainers.
-The admin then requires certificates.
-Finally one replica is wiped, and the model is rolled back to a pin of the earlier release.
-The exit status is 1 if data changed or is missing, commits stopped for 60 s, or AUPRC fell by over 2 points.
+OLD_CHECKOUT is a clone of release 0.8.0 after `make install`. It creates 3 replicas, the storage nodes, an aggregator
+and the trainers, in a private network namespace. They are upgraded one at a time, role by role in `--order`, and
+the trainers in two halves. Finally one replica is wiped, and the model is rolled back to a pin of the earlier release.
+The exit status is 1 if data changed or is missing, a version is unverified, commits stopped for 60 s, or AUPRC fell by
+over 2 points.
 """
 
 import argparse
@@ -44,6 +44,9 @@ from volary.testbed.synthetic import create_generator
 NEW_CHECKOUT = Path(__file__).resolve().parents[1]
 ADMIN_CONFIG = "payments/admin.toml"
 REPLICA_URLS = {f"host-{index}/store": f"https://127.0.0.1:{7443 + index}" for index in range(3)}
+AGGREGATOR_ID = "verifier/aggregator"
+COMMANDS = {"aggregator": ["aggregate"], "store": ["store", "run"], "storage": ["storage", "run"], "trainer": ["train"]}
+"""By the prefix of a member's name, in the order of an upgrade."""
 TRAINERS_PER_BANK = 4
 MAX_AUPRC_LOSS = 0.02
 SAMPLE_SECONDS = 3.0
@@ -63,6 +66,10 @@ def run_command(checkout, *arguments):
     return result.stdout
 
 
+def get_role(member_id):
+    return next(role for role in COMMANDS if member_id.partition("/")[2].startswith(role))
+
+
 class Nodes:
     def __init__(self):
         self._processes = {}
@@ -74,7 +81,7 @@ class Nodes:
             process.wait(60)
         if is_wiped:
             shutil.rmtree(load_config(Path(f"{member_id}.toml"), StoreConfig).data_directory)
-        command = ["volary", *(["store", "run"] if member_id in REPLICA_URLS else ["train"]), f"{member_id}.toml"]
+        command = ["volary", *COMMANDS[get_role(member_id)], f"{member_id}.toml"]
         with Path(f"{member_id}.log").open("ab") as log:
             self._processes[member_id] = subprocess.Popen(command, env=get_environment(checkout), stderr=log)
 
@@ -93,9 +100,10 @@ def wait_until_ready(checkout):
     while time.monotonic() < deadline:
         time.sleep(2)
         status = json.loads(run_command(checkout, "status", ADMIN_CONFIG, "--json", "--timeout", 120))
-        if [replica["state"] for replica in status["replicas"]] == ["ready"] * len(REPLICA_URLS):
+        servers = [*status["replicas"], *(status.get("storage") or {}).get("nodes", ())]
+        if len(servers) >= len(REPLICA_URLS) and {server["state"] for server in servers} == {"ready"}:
             return status["head"]["version"]
-    raise RuntimeError(f"not all replicas are ready after 120 s: {status['replicas']}")
+    raise RuntimeError(f"not all servers are ready after 120 s: {servers}")
 
 
 def create_store(nodes, options, generator, *create_arguments):
@@ -111,6 +119,13 @@ def create_store(nodes, options, generator, *create_arguments):
         run_command(options.old_checkout, "store", "init", f"{member_id}.toml")
         nodes.restart_node(options.old_checkout, member_id)
     wait_until_ready(options.old_checkout)
+
+
+def add_member(options, member_id, *arguments):
+    run_command(options.old_checkout, "consortium", "request", member_id)
+    arguments = ["--bank", member_id.partition("/")[0], f"{member_id}.csr", "--role", get_role(member_id), *arguments]
+    run_command(options.old_checkout, "consortium", "add", ADMIN_CONFIG, *arguments)
+    return member_id
 
 
 def add_bank(options, generator, bank_index):
@@ -167,28 +182,36 @@ async def verify_replica(member_id, pins):
         return seal_times[::-1]
 
 
-def run_phases(nodes, options, trainer_ids):
-    """Return the pins, and the Unix times at which the upgrades of the replicas and of the trainers began."""
-    pins, old_checkout = [], options.old_checkout
+def run_phases(nodes, options, member_ids):
+    """Return the pins, and by role the Unix time at which its upgrade began."""
+    pins, old_checkout, upgrade_times = [], options.old_checkout, {}
     for _ in range(3):
         time.sleep(options.initial_seconds / 3)
         pins.append(pin_head(old_checkout))
-    run_command(old_checkout, "audit", f"{next(iter(REPLICA_URLS))}.toml")
-    print("Upgrading the replicas", file=sys.stderr)
-    replica_upgrade_time = time.time()
-    for member_id in REPLICA_URLS:
-        nodes.restart_node(NEW_CHECKOUT, member_id)
-        pins.append(pin_head(old_checkout))  # The new commands need a majority of upgraded replicas.
-    print("All replicas are upgraded", file=sys.stderr)
-    time.sleep(options.phase_seconds)
-    print("Upgrading the trainers", file=sys.stderr)
-    trainer_upgrade_time = time.time()
-    for member_id in trainer_ids:
-        nodes.restart_node(NEW_CHECKOUT, member_id)
-    time.sleep(options.phase_seconds / 2)
-    run_command(NEW_CHECKOUT, "consortium", "require-certificates", ADMIN_CONFIG)
-    time.sleep(options.phase_seconds / 2)
-    return [*pins, pin_head(NEW_CHECKOUT)], replica_upgrade_time, trainer_upgrade_time
+    for role in options.order:
+        role_ids = [member_id for member_id in member_ids if get_role(member_id) == role]
+        print(f"Upgrading {len(role_ids)} of role {role} at version {pins[-1]}", file=sys.stderr)
+        upgrade_times[role] = time.time()
+        for member_ids_of_step in (role_ids[::2], role_ids[1::2]):
+            for member_id in member_ids_of_step:
+                nodes.restart_node(NEW_CHECKOUT, member_id)
+                if role in ("store", "storage"):
+                    pins.append(pin_head(old_checkout))
+            time.sleep(options.phase_seconds / 2)
+        pins.append(pin_head(NEW_CHECKOUT))
+    return pins, upgrade_times
+
+
+def wait_until_verified(version):
+    """Raise unless the aggregator's report alone covers versions 1 to `version`: an admin recomputes none."""
+    deadline = time.monotonic() + 60
+    while True:
+        output = run_command(NEW_CHECKOUT, "audit", ADMIN_CONFIG, "--full", "--json")
+        unverified = [item for item in json.loads(output)["unverified_ranges"] if item["first"] <= version]
+        if not unverified:
+            return
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"the aggregator has not verified the versions {unverified}")
 
 
 def summarize_phase(samples, start_time, end_time):
@@ -203,26 +226,31 @@ def run_upgrade(nodes, options):
     )
     pq.write_table(pa.table(generator.generate_test_columns(100_000)[0]), "test.parquet")
     create_store(nodes, options, generator)
+    server_ids = [add_member(options, AGGREGATOR_ID)] + [
+        add_member(options, f"disks-{index}/storage", "--url", f"https://127.0.0.1:{7500 + index}")
+        for index in range(options.storage_node_count)
+    ]
     trainer_ids = [name for index in range(options.bank_count) for name in add_bank(options, generator, index)]
-    for member_id in trainer_ids:
+    for member_id in server_ids + trainer_ids:
         nodes.restart_node(options.old_checkout, member_id)
     with ThreadPoolExecutor() as executor:
         sampling = executor.submit(sample_auprc, options.old_checkout, stopped := threading.Event())
         try:
-            pins, *upgrade_times = run_phases(nodes, options, trainer_ids)
+            pins, upgrade_times = run_phases(nodes, options, [*REPLICA_URLS, *server_ids, *trainer_ids])
         finally:
             stopped.set()
     end_time = time.time()
     nodes.restart_node(NEW_CHECKOUT, next(iter(REPLICA_URLS)), is_wiped=True)
     print(run_command(NEW_CHECKOUT, "rollback", ADMIN_CONFIG, pins[0], "--timeout", 60), file=sys.stderr)
     run_command(NEW_CHECKOUT, "status", ADMIN_CONFIG, "--wait-for-version", wait_until_ready(NEW_CHECKOUT) + 5)
+    wait_until_verified(wait_until_ready(NEW_CHECKOUT))
     state_directories = [load_config(Path(f"{name}.toml"), TrainConfig).state_directory for name in trainer_ids]
     for member_id in REPLICA_URLS:
         seal_times = asyncio.run(verify_replica(member_id, pins))
         arguments = [f"--state-directory={directory}" for directory in state_directories]
         print(run_command(NEW_CHECKOUT, "audit", f"{member_id}.toml", *arguments), file=sys.stderr)
     nodes.check_running()
-    phases = zip(("old", "old_trainers", "new"), itertools.pairwise([0, *upgrade_times, end_time]), strict=True)
+    phases = zip(("old", *upgrade_times), itertools.pairwise([0, *upgrade_times.values(), end_time]), strict=True)
     return {
         "pins": pins,
         "max_seal_gap_seconds": max(end - start for start, end in itertools.pairwise(seal_times)),
@@ -237,10 +265,12 @@ def main():
     parser.add_argument("--generator", default="payments")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--bank-count", type=int, default=6)
+    parser.add_argument("--storage-node-count", type=int, default=4)
+    parser.add_argument("--order", nargs=len(COMMANDS), choices=COMMANDS, default=list(COMMANDS))
     parser.add_argument("--parameter-count", type=int, default=200_000)
     parser.add_argument("--work-period-seconds", type=float, default=1.0)
     parser.add_argument("--initial-seconds", type=float, default=150, help="of training before the upgrade")
-    parser.add_argument("--phase-seconds", type=float, default=90, help="after each of the two upgrades")
+    parser.add_argument("--phase-seconds", type=float, default=60, help="after the upgrade of each role")
     options = parser.parse_args()
     enter_private_network()
     run_batch("ip", ["link set lo up"])
