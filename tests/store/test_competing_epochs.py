@@ -1,6 +1,8 @@
 """A restored epoch beside the replicas of another."""
 
 import asyncio
+import shutil
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -20,7 +22,8 @@ from tests.support.trainers import change_roster, download_model
 from volary.identity.roster import add_members
 from volary.protocol.errors import InputError, Reason, UnavailableError
 from volary.protocol.messages import Witness
-from volary.store.recovery.installation import install_epoch
+from volary.store.ledger.membership import Membership
+from volary.store.recovery.installation import cancel_restore, install_epoch
 
 pytestmark = pytest.mark.integration
 
@@ -101,3 +104,26 @@ async def test_client_follows_restores_at_disjoint_replicas_and_counts_only_thei
             assert client.replica_list.urls == {cluster.urls[index]}
         await (new_client := await cluster.connect(cluster.admin_id)).get_roster()
         assert await new_client.get_record_block(0) is None
+
+
+async def test_replicas_that_cancelled_keep_their_data_when_the_installed_one_runs(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions(2)
+        await wait_for_copies(cluster, 2)
+        await stop_replicas(cluster)
+
+        def install_at_one():
+            install_epoch(cluster.configs[0], sign_epoch(cluster, prepare_replicas(cluster, range(3)))[0])
+            for config in cluster.configs[1:]:
+                cancel_restore(config)
+
+        await asyncio.to_thread(install_at_one)
+        with mock.patch.object(Membership, "leave_epoch", autospec=True, side_effect=Membership.leave_epoch) as leave:
+            await cluster.start_replicas(0, 1, 2, wait=False)
+            await wait_until(lambda: leave.call_count >= 6)
+        assert not [path for config in cluster.configs[1:] for path in config.data_directory.glob("retired-*")]
+        await cluster.stop_replica(0)
+        shutil.rmtree(cluster.configs[0].data_directory)
+        await cluster.start_replicas(0)
+        await wait_until_ready(cluster)
+        assert (await cluster.commit_versions()).head.version == 3

@@ -5,11 +5,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
-from volary.files import write_file_atomically
+from volary.files import list_files, write_file_atomically
 from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.errors import InputError, IntegrityError, VolaryError
 from volary.protocol.placement import remove_fingerprints
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Member, Role, Signed, decode_roster
@@ -18,6 +18,7 @@ from volary.store.ledger.roster_files import load_roster, save_roster
 ROSTER_NAME = "roster"
 LATER_ROSTER_NAME = "later-roster"
 """Its existence means that the data directory belongs to an epoch that has ended."""
+CANCELLED_NONCE_PREFIX = "cancelled-"
 
 
 class EpochEndedError(VolaryError):
@@ -61,7 +62,14 @@ class Membership:
                 listener()
 
     def leave_epoch(self, later_data: bytes) -> NoReturn:
-        """`later_data` is a roster of a later epoch, which the caller has verified."""
+        """`later_data` is a roster of a later epoch, which the caller has verified.
+
+        Raise IntegrityError if this replica has cancelled its part in that epoch, which therefore cannot start.
+        """
+        epoch = decode_roster(later_data).epoch
+        cancelled_names = {path.name for path in list_files(self._path.parent, f"{CANCELLED_NONCE_PREFIX}*")}
+        if epoch and any(CANCELLED_NONCE_PREFIX + nonce in cancelled_names for nonce in epoch.nonces.values()):
+            raise IntegrityError(f"epoch {epoch.number} was cancelled at this replica")
         write_file_atomically(self._path.with_name(LATER_ROSTER_NAME), later_data)
         raise EpochEndedError(
             f"epoch {self.roster.epoch_number} has ended; run the replica again to join the current one"

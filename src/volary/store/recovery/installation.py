@@ -20,7 +20,7 @@ from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, RefusalError, UnavailableError
 from volary.protocol.roster import Roster, Signed
 from volary.store.config import StoreConfig
-from volary.store.ledger.membership import LATER_ROSTER_NAME, ROSTER_NAME
+from volary.store.ledger.membership import CANCELLED_NONCE_PREFIX, LATER_ROSTER_NAME, ROSTER_NAME
 from volary.store.ledger.roster_files import save_roster
 from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME
@@ -55,10 +55,6 @@ def _read_file_hash(path: Path) -> str | None:
 
 def _read_nonce(directory: Path) -> str | None:
     return _read_file_hash(directory / NONCE_NAME)
-
-
-def is_epoch_unstarted(directory: Path) -> bool:
-    return (directory / INITIAL_LEDGER_NAME).exists()
 
 
 def check_can_serve(directory: Path) -> None:
@@ -100,7 +96,8 @@ def cancel_restore(config: StoreConfig) -> None:
         raise InputError(f"data_directory {directory} awaits no restore")
     if list_files(directory, f"{_RETIRED_PREFIX}{nonce[:16]}*"):
         raise InputError("the installation has begun; run `volary store restore install` again")
-    _delete_file(directory / NONCE_NAME)
+    (directory / NONCE_NAME).rename(directory / f"{CANCELLED_NONCE_PREFIX}{nonce}")
+    sync_directory(directory)
 
 
 def install_epoch(config: StoreConfig, path: Path) -> Roster:
