@@ -68,5 +68,5 @@ A true level that differs by over 12 times is still refused, and so is a bank wh
 ## Scope
 
 One day in cents among a year is under any share, so a file of 1,000 values is also judged alone. A partition by a feature is not,
-and known frauds never count, because both are selected by their values. Fewer than 100 values are not judged. `Scorer` keeps no statistics across
-calls: a burst of large frauds would then stop the authorizations that it is meant to protect.
+and known frauds never count, because both are selected by their values. Fewer than 100 values are not judged. `Scorer` refuses across
+calls [only at its start](bugs/scorer-accepted-cents-in-single-records.md): a burst of large frauds would otherwise stop the authorizations that it is meant to protect.

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import secrets
+import shutil
 from collections.abc import Iterable, Iterator
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -41,7 +42,7 @@ def read_file_if_readable(path: Path) -> bytes | None:
 
 
 def check_not_credential(output_path: Path) -> None:
-    if output_path.suffix in (".key", ".crt") and output_path.exists():
+    if output_path.exists() and {output_path.suffix, output_path.resolve().suffix} & {".key", ".crt"}:
         raise InputError(f"the output {output_path} would overwrite a private key or a certificate")
 
 
@@ -89,6 +90,21 @@ def create_directory(directory: Path) -> None:
 def write_file_atomically(path: Path, data: Buffer, mode: int = 0o600) -> None:
     """After a crash `path` holds its old content or `data`; after the call returns it holds `data`."""
     with open_file_atomically(path, mode) as file:
+        file.write(data)
+
+
+def write_output_file(path: Path, data: Buffer) -> None:
+    """Like `write_file_atomically`, but whoever could read the old file at its path can read the new one.
+
+    A symbolic link is followed. The mode, the ACL and the group are kept, and the owner if this process may set it.
+    """
+    target = Path(os.path.realpath(path))
+    with open_file_atomically(target) as file:
+        if target.exists():
+            os.fchown(file.fileno(), -1, target.stat().st_gid)
+            shutil.copystat(target, file.name)  # The write below renews the modification time.
+            with contextlib.suppress(PermissionError):
+                os.fchown(file.fileno(), target.stat().st_uid, -1)
         file.write(data)
 
 

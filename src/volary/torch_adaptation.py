@@ -20,7 +20,7 @@ from torch.optim.swa_utils import AveragedModel
 from volary.codec.layout import FloatArray
 from volary.evaluation.blending import Blend, check_class_counts, fit_blend
 from volary.evaluation.holdout import BATCH_ROW_COUNT, convert_to_scores
-from volary.files import write_file_atomically
+from volary.files import write_output_file
 from volary.fraud.adaptation.adaptation import select_fine_tuned
 from volary.fraud.adaptation.boosting import train_trees
 from volary.fraud.adaptation.records import MAX_TRAINING_COUNTS, MAX_VALIDATION_COUNTS, BankRecords
@@ -136,7 +136,7 @@ def adapt_model(
     tensors[_COLUMN_COUNTS_TENSOR] = np.array(_count_columns(trained.dataset))
     metadata = derive_adapted_metadata(Path(model_path), file.metadata)
     metadata[ADAPTATION_KEY] = msgspec.json.encode(AdaptationMetadata(blend=blend)).decode()
-    write_file_atomically(Path(output_path), encode_adapted_file(tensors, metadata))
+    write_output_file(Path(output_path), encode_adapted_file(tensors, metadata))
     auprcs = map(records.measure_auprc, [*scores, blend.compute_scores(scores)])
     return dict(zip((*COMPONENT_NAMES, "adapted"), auprcs, strict=True))
 

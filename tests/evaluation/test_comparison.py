@@ -62,3 +62,16 @@ def test_useless_shared_version_leaves_the_own_model(shared_factor):
     components = [shared_factor * (own + draw_scores(1, separation=0)[0]), own]
     scores = fit_blend(components, labels, 1.0).compute_scores(components)
     assert compute_auprc(scores, labels) > compute_auprc(own, labels) - 0.01
+
+
+@pytest.mark.parametrize(
+    ("first_minute", "day_count", "stray_count"), [(0, 7, 5), (0, 7, 200), (900, 1, 0), (120, 1, 0), (1300, 3.2, 0)]
+)
+def test_partial_days_and_stray_records_do_not_lower_the_daily_precision(first_minute, day_count, stray_count):
+    """Each whole day has 2,880 records, and 60 frauds with the highest score."""
+    indices = np.arange(round(2880 * day_count))
+    labels, minutes = indices % 48 == 24, first_minute + indices // 2
+    minutes[:stray_count] -= 1440 * (1 + np.arange(stray_count) % 5)
+    records = ComparedRecords(labels, None, *np.divmod(minutes, 1440))
+    precision = compare_models({"model": np.float32(labels)}, records, 0.01, 100)["model"].daily_precision
+    assert precision.value == pytest.approx(0.6, abs=0.015)

@@ -11,6 +11,7 @@ import lightgbm
 import numpy as np
 import onnxruntime
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 import safetensors.numpy
@@ -286,3 +287,55 @@ def test_compare_ranks_the_models(directory, tmp_path, has_training_data):
         assert adapted[metric]["value"] > shared[metric]["value"]
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
     assert f"{adapted['auprc']['value']:.3f} [" in run_command(*arguments)
+
+
+def compare_with_column(directory, data_path):
+    options = "--training-data", directory / "bank.parquet", "--score-column", "current", "--json", *TIME_OPTIONS
+    return json.loads(run_command("compare", data_path, directory / "shared", *options))
+
+
+def test_all_models_are_compared_on_the_records_that_have_a_current_score(directory, tmp_path, caplog):
+    columns = generate_columns(6, ["common"], 4000)
+    table = pa.table(columns | {"current": pa.array(columns["common"], mask=np.arange(4000) < 2000)})
+    for name, part in {"all": table, "scored": table[2000:], "unscored": table[:2000]}.items():
+        pq.write_table(part, tmp_path / f"{name}.parquet")
+    report = compare_with_column(directory, tmp_path / "all.parquet")
+    assert report == compare_with_column(directory, tmp_path / "scored.parquet")
+    assert "no score for 2000 of the 4000" in caplog.text
+    with pytest.raises(InputError, match="no score for 2000 of the 2000"):
+        compare_with_column(directory, tmp_path / "unscored.parquet")
+
+
+@pytest.mark.parametrize("word_column", ["merchant", "time", "common", "current", "is_fraud"])
+def test_total_row_is_skipped_whichever_column_holds_the_word(directory, tmp_path, word_column):
+    columns = generate_columns(6, ["common"], 2000)
+    pyarrow.csv.write_csv(pa.table(columns := columns | {"current": columns["own"]}), path := tmp_path / "a.csv")
+    expected, text = compare_with_column(directory, path), path.read_text()
+    totals = {"amount": np.nansum(columns["amount"]), "is_fraud": columns["is_fraud"].sum(), word_column: "Total"}
+    total_row = ",".join(str(totals.get(name, "")) for name in columns) + "\n"
+    path.write_text(text + total_row)
+    assert compare_with_column(directory, path) == expected
+    for invalid_rows in (total_row + text.splitlines()[-1], total_row.replace(str(totals["amount"]), "1")):
+        path.write_text(text + invalid_rows)
+        with pytest.raises(InputError, match="row 2002"):
+            compare_with_column(directory, path)
+
+
+def test_untrained_version_has_no_weight(directory, tmp_path, caplog):
+    save_model(tmp_path / "untrained", FraudModel(design_model(SCHEMA, 10_000)), 0)
+    run_command("adapt", tmp_path / "untrained", directory / "bank.parquet", tmp_path / "adapted", *TIME_OPTIONS)
+    blend = Scorer(tmp_path / "adapted").model.blend
+    assert blend.fitted.weights[:2] == (0, 0) and blend.fitted.weights[2] > 0 and "untrained" in caplog.text
+    assert all(term.weights == (0,) for term in blend.shared)
+
+
+@pytest.mark.parametrize("command", ["adapt", "export-onnx"])
+def test_output_link_is_followed_unless_it_leads_to_a_key(directory, tmp_path, command):
+    arguments = [command, directory / "shared", *[directory / "bank.parquet"] * (command == "adapt")]
+    for name in ("model", "trainer.key"):
+        (tmp_path / name).write_text("previous")
+        (tmp_path / f"{name}.link").symlink_to(name)
+    run_command(*arguments, tmp_path / "model.link")
+    assert (tmp_path / "model").stat().st_size > 1000
+    with pytest.raises(InputError, match="private key"):
+        run_command(*arguments, tmp_path / "trainer.key.link")

@@ -163,3 +163,28 @@ def test_many_small_files_in_cents_are_refused_together(tmp_path):
         create_data(tmp_path / "data", schema=SCHEMA).load()
     with pytest.raises(InputError, match="data: column 'Amount'"):
         run_command("score", write_model(tmp_path, SCHEMA), tmp_path / "data")
+
+
+def count_refusals(scorer, amounts, call_size):
+    records, refusal_count = [{"amount": amount, "merchant": 1} for amount in amounts], 0
+    for start in range(0, len(records), call_size):
+        try:
+            scorer.score_records(records[start : start + call_size])
+        except InputError as error:
+            assert "column 'Amount' does not fit" in str(error)
+            refusal_count += call_size
+    return refusal_count
+
+
+@pytest.mark.parametrize("call_size", [1, 20])
+def test_small_calls_in_cents_are_refused_until_the_unit_is_right(tmp_path, call_size):
+    model_path, amounts = write_model(tmp_path, SCHEMA), draw_values(count=500)
+    assert not count_refusals(Scorer(model_path, differing_columns=["amount"]), 100 * amounts, call_size)
+    assert count_refusals(scorer := Scorer(model_path), 100 * amounts, call_size) > 400
+    assert count_refusals(scorer, amounts, call_size) < 100
+
+
+def test_misfit_after_a_thousand_fitting_records_is_logged_and_stops_no_scoring(tmp_path, caplog):
+    scorer, amounts = Scorer(write_model(tmp_path, SCHEMA)), draw_values(count=1000)
+    assert not count_refusals(scorer, amounts, 1) and not caplog.records
+    assert not count_refusals(scorer, 100 * amounts, 1) and "column 'Amount' does not fit" in caplog.text

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from volary.operations.following import select_candidate, select_expired_models
+from volary.operations.following import find_confirmed_best, select_candidate, select_expired_models
 from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationStatus, VersionQuality
 
 CHANGES = [(12, 10, -0.005), (14, 10, -0.02), (16, None, None), (18, 3, 0.1), (20, 10, 0), (22, 10, 0), (24, 10, 0)]
@@ -28,3 +28,21 @@ def test_history_keeps_the_recent_models_and_the_last_of_each_day():
     paths = [Path(f"202701{day:02}T{hour:02}0000Z-version-1.safetensors") for day in (1, 2, 3) for hour in range(20)]
     assert select_expired_models(paths, None) == paths[:19] + paths[20:36]
     assert select_expired_models(paths, 2) == paths[:-2]
+
+
+@pytest.mark.parametrize(
+    ("baseline_versions", "best_version", "oldest_version", "expected"),
+    [
+        ([None], 1, 0, None),
+        ([None, 1], 1, 0, None),
+        ([None, 1, 1], 1, 3, 1),
+        ([None, 1, 2, 3], 4, 0, 2),
+        ([None, 1, 1, 3], 3, 0, 1),
+        ([None, 1, 1, 3], 3, 2, None),
+    ],
+)
+def test_best_version_needs_two_later_evaluations(baseline_versions, best_version, oldest_version, expected):
+    versions = (
+        VersionQuality(index + 1, 0.0, 0.5, 9, baseline_version=best) for index, best in enumerate(baseline_versions)
+    )
+    assert find_confirmed_best(best_version, EvaluationStatus(tuple(versions)), oldest_version) == expected

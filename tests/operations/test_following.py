@@ -1,6 +1,7 @@
 """`volary follow` against a running store."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -9,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from tests.fraud.test_adaptation import SCHEMA, generate_columns, write_records
 from tests.support.restore import create_backup, lose_disks, restore_store
@@ -22,6 +24,7 @@ from volary.fraud.records.loader import DataConfig, LocalData
 from volary.operations import following
 from volary.operations.following import lock_history
 from volary.protocol.blobs import BlobKind
+from volary.protocol.evaluation import EvaluationStatus, VersionQuality
 
 MODEL = FraudModel(design_model(SCHEMA, 10_000))
 CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
@@ -249,3 +252,34 @@ def test_deployed_model_gains_nothing_from_having_trained_on_the_holdout(cluster
     shutil.rmtree("deployed.history/state")
     assert follow_once("--gains-only") == "promoted"
     assert follow_once("--gains-only") == "not_better"
+
+
+def test_promotion_keeps_the_link_and_the_access_to_its_target(cluster, follow_once, monkeypatch):
+    assert follow_once() == "promoted"
+    target, group_id = (
+        Path("deployed").rename("service"),
+        4242 if os.geteuid() == 0 else max([os.getgid(), *os.getgroups()]),
+    )
+    Path("deployed").symlink_to(target)
+    os.chown(target, -1, group_id)
+    target.chmod(0o666)  # Any usual umask would remove a bit.
+    os.utime(target, (0, 0))
+    cluster.call(cluster.commit_versions(1))
+    lower_auprcs(monkeypatch)
+    assert follow_once() == "promoted" and Scorer(target).metadata["parent_version"] == "3"
+    status = target.stat()
+    assert (status.st_mode & 0o777, status.st_gid) == (0o666, group_id) and status.st_mtime > 0
+
+
+def test_unconfirmed_best_version_waits_and_a_privacy_policy_selects_the_head(run_volary, follow_once, monkeypatch):
+    get_state, quality = StoreClient.get_state, VersionQuality(1, 0.0, 0.5, 9)
+
+    async def get_evaluated_state(client):
+        return replace(await get_state(client), evaluation=EvaluationStatus((quality,), quality))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(StoreClient, "get_state", get_evaluated_state)
+        assert follow_once() == "waiting" and not Path("deployed").exists()
+    run_volary("consortium require-privacy admin.toml --epsilon 20")
+    monkeypatch.setattr(StoreClient, "get_state", get_evaluated_state)
+    assert follow_once() == "promoted" and Scorer("deployed").metadata["parent_version"] == "2"

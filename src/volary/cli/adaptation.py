@@ -13,7 +13,7 @@ from volary.cli.data_options import add_data_options, check_outside_data, create
 from volary.cli.scoring import DataArgument, ModelArgument, OutputArgument, guard_output
 from volary.cli.trainer_split import TrainerData, read_trainer_data
 from volary.evaluation.comparison import Estimate
-from volary.files import write_file_atomically
+from volary.files import write_output_file
 from volary.fraud.adaptation.adaptation import adapt_file
 from volary.fraud.adaptation.comparison import Comparison, ComparisonOptions, compare_files
 from volary.fraud.adaptation.records import sample_records, warn_of_unknown_maturity
@@ -67,7 +67,7 @@ def adapt_to_bank(
     with threadpool_limits(1, "blas"):  # The matrices are too small for threads.
         adaptation = adapt_file(model_path, records, rng)
     with guard_output(output_path, model_path, data_path):
-        write_file_atomically(output_path, adaptation.encode_file())
+        write_output_file(output_path, adaptation.encode_file())
     print_table(["Model", "AUPRC"], [[name, f"{auprc:.3f}"] for name, auprc in adaptation.auprcs.items()])
     split = "time" if records.is_split_by_time else "random"
     print(

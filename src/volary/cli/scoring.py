@@ -28,7 +28,7 @@ from volary.cli.read_options import (
 )
 from volary.configuration import load_config
 from volary.evaluation.ranking import rank_scores
-from volary.files import check_not_credential, write_file_atomically
+from volary.files import check_not_credential, write_output_file
 from volary.fraud.evaluation.final_labels import find_final_labels
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
@@ -261,7 +261,7 @@ def export_onnx_file(model_path: ModelArgument, output_path: OutputArgument) -> 
     scorer = Scorer(model_path)
     content, difference = export_onnx(scorer, derive_metadata(model_path, scorer.metadata))
     with guard_output(output_path, model_path):
-        write_file_atomically(output_path, content)
+        write_output_file(output_path, content)
     print(
         f"Wrote {output_path}. On {CHECKED_RECORD_COUNT} generated records, scores differ by at most {difference:.1e}."
     )

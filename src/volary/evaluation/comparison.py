@@ -14,6 +14,9 @@ from volary.evaluation.ranking import rank_scores
 
 _REPLICATE_COUNT = 200
 _CURVE_POINT_COUNT = 100
+_MIN_DAY_SIZE_RATIO = 0.1
+"""To the day of the median record. A smaller day holds only stray records, such as late postings."""
+_MIN_WHOLE_DAY_SHARE = 0.95
 
 
 class Estimate(msgspec.Struct, frozen=True):
@@ -38,6 +41,13 @@ class ComparedRecords:
     labels: NDArray[np.bool_]
     amounts: Float64Array | None
     days: NDArray[np.int32] | None
+    times_of_day: NDArray[np.int32] | None = None
+    """In any unit. None: the first and the last day are whole."""
+
+    def select_rows(self, rows: NDArray[np.bool_]) -> "ComparedRecords":
+        amounts = None if self.amounts is None else self.amounts[rows]
+        days, times_of_day = (None if values is None else values[rows] for values in (self.days, self.times_of_day))
+        return ComparedRecords(self.labels[rows], amounts, days, times_of_day)
 
 
 def compare_models(
@@ -113,8 +123,16 @@ def _estimate_daily_precision(scores: FloatArray, records: ComparedRecords, aler
     if records.days is None:
         return None
     order = np.argsort(records.days, kind="stable")
-    precisions = []
-    for rows in np.split(order, np.flatnonzero(np.diff(records.days[order])) + 1):
-        alerts = _assign_alerts(scores[rows], alert_count)
-        precisions.append(alerts[records.labels[rows]].sum() / alerts.sum())
-    return _estimate_mean(np.array(precisions), np.ones(len(precisions)))
+    days = np.split(order, np.flatnonzero(np.diff(records.days[order])) + 1)
+    sizes = np.sort([len(rows) for rows in days])
+    min_size = _MIN_DAY_SIZE_RATIO * sizes[sizes.cumsum().searchsorted(len(order) / 2)]
+    days = [rows for rows in days if len(rows) >= min_size]
+    shares = np.ones(len(days))
+    if (times := records.times_of_day) is not None:  # The records may begin and end within a day of UTC.
+        shares[0] -= np.mean(times < times[days[0]].min())
+        shares[-1] -= np.mean(times > times[days[-1]].max())
+        shares[shares > _MIN_WHOLE_DAY_SHARE] = 1
+    alerts = [_assign_alerts(scores[rows], share * alert_count) for rows, share in zip(days, shares, strict=True)]
+    counts = np.array([day_alerts.sum() for day_alerts in alerts])
+    hits = [day_alerts[records.labels[rows]].sum() for day_alerts, rows in zip(alerts, days, strict=True)]
+    return _estimate_mean(hits / counts, counts)

@@ -23,7 +23,7 @@ from volary.client.lineage import is_version_in_chain
 from volary.client.store_client import StoreClient
 from volary.evaluation.blending import MAX_SHARED_ODDS_COST, estimate_auprc_error
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT
-from volary.files import write_file_atomically
+from volary.files import write_file_atomically, write_output_file
 from volary.fraud.adaptation.adaptation import adapt_file, measure_model
 from volary.fraud.adaptation.records import BankRecords, sample_records, warn_of_unknown_maturity
 from volary.fraud.input.discovery import FileRevision, list_files
@@ -61,12 +61,22 @@ class StoreCaller(Protocol):
 
 @dataclass(frozen=True)
 class StoreState:
-    candidate_version: int
+    candidate_version: int | None
+    """None while no version qualifies."""
     rollback_version: int
     """The newest, or 0."""
     alarms: tuple[str, ...]
     epoch: int
     """After a restore, a version's number may name other parameters."""
+
+
+def find_confirmed_best(best_version: int, evaluation: EvaluationStatus, oldest_version: int) -> int | None:
+    """Return the newest best version in which an alarm had time to start, if it is retained."""
+    recent = evaluation.versions[1 - ALARM_EVALUATION_COUNT :]
+    if not recent or best_version < recent[0].version:
+        return best_version
+    earlier_version = recent[0].baseline_version
+    return earlier_version if earlier_version is not None and earlier_version >= oldest_version else None
 
 
 def select_candidate(best_version: int, evaluation: EvaluationStatus, oldest_version: int) -> int:
@@ -99,9 +109,15 @@ async def fetch_store_state(client: StoreClient, needs_gain: bool) -> StoreState
     alarms = [str(alarm.kind) for alarm in state.evaluation.active_alarms] + ["mismatch"] * bool(
         await fetch_mismatches(client)
     )
-    version = head.head.version if state.best_version is None else state.best_version
-    if state.best_version is not None and not needs_gain:
-        version = select_candidate(version, state.evaluation, head.response.oldest_version)
+    version: int | None = head.head.version
+    # Under a privacy policy nothing is evaluated, so a best version precedes all private training.
+    if state.best_version is not None and not (await client.get_roster())[0].privacy:
+        oldest_version = head.response.oldest_version
+        version = find_confirmed_best(state.best_version, state.evaluation, oldest_version)
+        if version is not None and not needs_gain:
+            version = select_candidate(version, state.evaluation, oldest_version)
+        if head.response.rollback_version >= max(1, oldest_version):  # An admin chose its parameters.
+            version = head.response.rollback_version if version is None else version
     return StoreState(version, head.response.rollback_version, tuple(alarms), head.head.epoch)
 
 
@@ -179,11 +195,13 @@ class ModelFollower:
         self._last_inputs: tuple[StoreState, list[FileRevision]] | None = None
 
     def update_deployment(self) -> str:
-        """Return `unchanged`, `alarm`, `not_better` or `promoted`."""
+        """Return `unchanged`, `alarm`, `waiting`, `not_better` or `promoted`."""
         state = self._fetch_state()
         if state.alarms:
             return self._log_outcome("alarm", alarms=state.alarms)
         inputs, version = (state, list_files(self._data_config.path)), state.candidate_version
+        if version is None:
+            return self._log_outcome("waiting", cause="too few evaluations have followed the best version")
         if inputs == self._last_inputs and self._deployed_path.exists():
             return "unchanged"
         if (state.epoch, version) != self._downloaded_candidate:
@@ -261,8 +279,7 @@ class ModelFollower:
     def _promote_model(self, version: int, content: bytes) -> None:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"
         write_file_atomically(self._directory / name, content)
-        mode = self._deployed_path.stat().st_mode & 0o777 if self._deployed_path.exists() else 0o600
-        write_file_atomically(self._deployed_path, content, mode)
+        write_output_file(self._deployed_path, content)
         earlier_paths = sorted(set(self._directory.glob("*Z-version-*.safetensors")) - {self._directory / name})
         for path in select_expired_models([*earlier_paths, self._directory / name], self._history_count):
             path.unlink()

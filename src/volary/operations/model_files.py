@@ -9,7 +9,7 @@ import safetensors
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
-from volary.files import write_file_atomically
+from volary.files import write_output_file
 from volary.model_origin import (
     HASH_KEY,
     ORIGIN_KEY,
@@ -72,7 +72,7 @@ def write_version(
     if is_withdrawn:
         metadata[_WITHDRAWN_VERSION_KEY] = metadata.pop(VERSION_KEY)
         del metadata[ORIGIN_KEY]
-    write_file_atomically(path, encode_tensors(Layout(genesis.tensor_shapes).split(model), metadata))
+    write_output_file(path, encode_tensors(Layout(genesis.tensor_shapes).split(model), metadata))
 
 
 def read_exported_version(path: Path) -> tuple[int, str] | None:

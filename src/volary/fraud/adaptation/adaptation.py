@@ -1,5 +1,6 @@
 """Turns a shared version into a bank's own model (journal/adaptation.md)."""
 
+import logging
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -20,6 +21,8 @@ from volary.fraud.scoring.calibration import CALIBRATION_KEY
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.model_origin import ADAPTATION_KEY, derive_adapted_metadata, encode_adapted_file
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 _FINE_TUNING_CONFIG = OptimizerConfig(name="adam", learning_rate=0.002, batch_size=256)
@@ -28,9 +31,16 @@ _ITERATES_PER_STAGE = 8
 
 
 def adapt_model(shared: FraudModel, trees: TreeModel, records: BankRecords, rng: np.random.Generator) -> AdaptedModel:
-    fine_tuned = _fine_tune_model(shared, records, rng)
-    scores = [records.score_validation(model.compute_scores) for model in (shared, fine_tuned, trees)]
-    variant_scores = [records.score_validation(variant.compute_scores) for variant in create_variants(shared)]
+    """An untrained version gets no weight, since random weights flag outliers, which can be frauds in the holdout."""
+    tree_scores = records.score_validation(trees.compute_scores)
+    if np.array_equal(shared.flat, FraudModel(shared.specification).flat):
+        logger.warning("the shared version is untrained, so the result consists of the bank's own trees")
+        fine_tuned, zeros = shared, np.zeros_like(tree_scores)
+        scores, variant_scores = [zeros, zeros, tree_scores], [zeros for _ in create_variants(shared)]
+    else:
+        fine_tuned = _fine_tune_model(shared, records, rng)
+        scores = [*(records.score_validation(model.compute_scores) for model in (shared, fine_tuned)), tree_scores]
+        variant_scores = [records.score_validation(variant.compute_scores) for variant in create_variants(shared)]
     blend = fit_blend(scores, records.validation.labels, records.legitimate_weight, variant_scores)
     return AdaptedModel(shared, fine_tuned, trees, blend, np.sort(compute_fraud_fingerprints(records.training)))
 

@@ -1,7 +1,8 @@
 """Scores one set of a bank's records with several models, its own trees and a column of its files."""
 
+import logging
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,7 +25,7 @@ from volary.fraud.input.holdout import (
 )
 from volary.fraud.input.range_check import RangeCheck
 from volary.fraud.input.record_times import select_time_column
-from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.schema import FeatureSchema, normalize_column_name
 from volary.fraud.input.tabular import SourcedBatch, stream_sourced_batches
 from volary.fraud.input.timestamps import MINUTES_PER_DAY
 from volary.fraud.model.network import Floats
@@ -32,6 +33,8 @@ from volary.fraud.model.trained_frauds import TrainedFraudCheck, compute_fraud_f
 from volary.fraud.records.loader import DataConfig
 from volary.fraud.scoring.scorer import Scorer
 from volary.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T", bound=np.floating)
 
@@ -89,8 +92,11 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
         return _map_selected_records(checked_batches, is_compared, convert)
 
     def read_column(name: str) -> Float64Array:
+        """The features' numbers are read too, since their sums identify a row of totals."""
+        excluded_names = set(map(normalize_column_name, (name, *schema.timestamp_columns)))
+        summed_names = [other for other in schema.numeric_columns if normalize_column_name(other) not in excluded_names]
         try:
-            column_schema = FeatureSchema(numeric_columns=(name,), label_column=schema.label_column)
+            column_schema = FeatureSchema(numeric_columns=(name, *summed_names), label_column=schema.label_column)
         except ValueError as error:
             raise InputError(f"{name!r} is the label column") from error
         return map_records(column_schema, lambda batch: batch.numbers[0])
@@ -117,10 +123,12 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
 
     scores = {str(path): score_records(path, scorer) for path, scorer in scorers.items()}
     scores[BASELINE_NAME] = score_baseline()
-    if options.score_column:
-        scores[f"column {options.score_column}"] = _convert_to_ranks(read_column(options.score_column))
     if options.amount_column:
-        records = ComparedRecords(records.labels, read_column(options.amount_column), records.days)
+        records = replace(records, amounts=read_column(options.amount_column))
+    if options.score_column:
+        scores[f"column {options.score_column}"] = ranks = _convert_to_ranks(read_column(options.score_column))
+        has_score = _find_scored_records(options.score_column, ranks, records.labels)
+        scores, records = {name: values[has_score] for name, values in scores.items()}, records.select_rows(has_score)
     compared_share = 1.0 if options.training_path else WINDOW_RESERVED_SHARE  # Of each day's records.
     return Comparison(
         split="none" if options.training_path else "time" if training_records.is_split_by_time else "random",
@@ -132,6 +140,16 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
         is_trainer_split=training_records.is_trainer_split,
         label_maturity_days=None if options.training_path else training_records.maturity_days,
     )
+
+
+def _find_scored_records(column: str, scores: Floats, labels: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    has_score = ~np.isnan(scores)
+    if missing_count := len(scores) - int(has_score.sum()):
+        problem = f"column {column!r} has no score for {missing_count} of the {len(scores)} compared records"
+        if labels[has_score].all() or not labels[has_score].any():
+            raise InputError(f"{problem}, and the others lack frauds or legitimate records")
+        logger.warning("%s; every model is compared on the others", problem)
+    return has_score
 
 
 def _convert_to_ranks(values: Float64Array) -> Floats:
@@ -157,7 +175,8 @@ def _select_records(
     times, labels = times[is_compared], labels[is_compared]
     # A random split holds out too small a part of each day to stand for it.
     has_days = (times != MISSING_TIME).all() and (split is None or split.window is not None)
-    return is_compared, ComparedRecords(labels == Label.FRAUD, None, times // MINUTES_PER_DAY if has_days else None)
+    days, times_of_day = np.divmod(times, MINUTES_PER_DAY) if has_days else (None, None)
+    return is_compared, ComparedRecords(labels == Label.FRAUD, None, days, times_of_day)
 
 
 def _map_selected_records(

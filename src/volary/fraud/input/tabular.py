@@ -35,7 +35,7 @@ from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
 from volary.fraud.input.ten_digit_dates import DigitCounter, DigitCounts, create_ambiguity_error, find_ambiguous_files
 from volary.fraud.input.timestamps import convert_timestamps
-from volary.fraud.input.total_rows import RowKind, SummaryDetector
+from volary.fraud.input.total_rows import RowKind, SummaryDetector, has_total_word
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -226,17 +226,25 @@ def stream_file(
     )
     summary_detector = SummaryDetector(len(number_columns))
     deferred: tuple[SourcedBatch, RowKind] | None = None
+    last_row_errors: list[InputError] = []
     for batch in file.read_batches(list(dict.fromkeys(names + time_names)), empty_rows):
         decimal_mark = decimal_mark or find_decimal_mark(batch.columns[name] for name in number_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
-        columns = {name: convert_column(path, batch, name, partial(convert_values, name)) for name in names}
+        if last_row_errors:  # It was not the file's last row.
+            raise last_row_errors[0]
+        columns = {
+            name: _convert_above_total(path, batch, name, partial(convert_values, name), last_row_errors)
+            for name in names
+        }
         labels = columns.pop(schema.label_column, np.full(len(batch.row_numbers), Label.UNKNOWN, np.uint8))
         dataset = encode_columns(schema, columns | {schema.label_column: labels == Label.FRAUD})
         times = np.full(len(labels), MISSING_TIME, np.int32)
         if time_column is not None:
             try:
-                times = convert_column(path, batch, time_column.name, time_converter.convert_times)
+                times = _convert_above_total(
+                    path, batch, time_column.name, time_converter.convert_times, last_row_errors
+                )
             except InputError as error:
                 raise UnorderedTimesError(str(error)) from None
         for name, counter in counters.items():
@@ -249,6 +257,8 @@ def stream_file(
             deferred = None
         if file.delimiter:
             kind = summary_detector.add_batch([columns[name] for name in number_columns], batch.last_fields)
+            if last_row_errors and kind != "total":
+                raise last_row_errors[0]
             if kind != "record":
                 deferred, records = (records.select_rows(slice(-1, None)), kind), records.select_rows(slice(-1))
         if len(records.labels):
@@ -263,6 +273,20 @@ def stream_file(
             logger.warning("%s is skipped as the total of the records", location)
         elif not has_labels or last_record.labels[0] != Label.UNKNOWN:
             raise InputError(f"{location} may be a total or a trailer; delete it, or if it is a record, move it up")
+
+
+def _convert_above_total(
+    path: Path, batch: RawBatch, name: str, convert: Callable[[pa.Array], NDArray[Any]], errors: list[InputError]
+) -> NDArray[Any]:
+    """If the last row may be a total, its invalid value counts as missing, and the error is appended to `errors`."""
+    try:
+        return convert_column(path, batch, name, convert)
+    except InputError as error:
+        if not has_total_word(batch.last_fields):
+            raise
+        errors.append(error)
+    values = pa.concat_arrays([batch.columns[name][:-1], pa.array([""])])
+    return convert_column(path, RawBatch({name: values}, batch.row_numbers), name, convert)
 
 
 def convert_column(path: Path, batch: RawBatch, name: str, convert: Callable[[pa.Array], NDArray[Any]]) -> NDArray[Any]:

@@ -21,6 +21,10 @@ _MIN_SUM = 1.0
 """Far above the tolerance, within which small values are equal by chance."""
 
 
+def has_total_word(fields: Sequence[str]) -> bool:
+    return any(map(_TOTAL_PATTERN.fullmatch, fields))
+
+
 class SummaryDetector:
     """A row is a total only if arithmetic proves it: it holds a word such as Total, and a long sum or only sums.
 
@@ -46,12 +50,12 @@ class SummaryDetector:
             self._term_counts[index] += bool(terms[-1])
         texts = list(filter(None, last_fields))
         has_sum, has_empty_field = term_count >= _MIN_TERM_COUNT, len(texts) < len(last_fields)
-        has_total_word = any(map(_TOTAL_PATTERN.fullmatch, texts))
-        if has_sum and has_total_word and (len(texts) == 1 + sum_count or term_count >= _COINCIDENCE_TERM_COUNT):
+        has_word = has_total_word(texts)
+        if has_sum and has_word and (len(texts) == 1 + sum_count or term_count >= _COINCIDENCE_TERM_COUNT):
             return "total"
         if texts and _TRAILER_PATTERN.fullmatch(texts[0]):
             return "ambiguous"
-        if has_sum and (has_total_word or (has_empty_field and len(texts) <= 1 + sum_count)):
+        if has_sum and (has_word or (has_empty_field and len(texts) <= 1 + sum_count)):
             return "ambiguous"
         is_ambiguous = term_count >= _COINCIDENCE_TERM_COUNT and sum_count == len(columns)
         starts_with_total = bool(texts and _TOTAL_PATTERN.fullmatch(texts[0]))

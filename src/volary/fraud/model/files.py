@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from volary.configuration import load_config
-from volary.files import write_file_atomically
+from volary.files import write_output_file
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.schema_review import prepare_new_schema
 from volary.fraud.input.standardization import add_statistics
@@ -85,7 +85,7 @@ def save_model(path: Path, model: FraudModel, version: int) -> None:
 
 
 def save_model_with_metadata(path: Path, model: FraudModel | AdaptedModel, metadata: dict[str, str]) -> None:
-    write_file_atomically(path, encode_tensors(model.tensors, metadata))
+    write_output_file(path, encode_tensors(model.tensors, metadata))
 
 
 def load_model(path: Path) -> tuple[FraudModel, int | None]:

@@ -22,6 +22,7 @@ from volary.fraud.input.timestamps import check_timestamp_format, convert_timest
 from volary.fraud.model.files import load_scoring_model
 from volary.fraud.model.network import Floats
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration
+from volary.fraud.scoring.stream_check import StreamRangeCheck
 from volary.protocol.errors import InputError
 
 Record: TypeAlias = Mapping[str, Any]
@@ -66,6 +67,7 @@ class Scorer:
                 raise InputError(f"{self._path}: metadata `{CALIBRATION_KEY}`: {error}") from error
         self._digit_checkers = {} if timestamp_format else {name: CallChecker() for name in schema.timestamp_columns}
         self._range_check = RangeCheck(schema, differing_columns)
+        self._stream_check = StreamRangeCheck(schema, self._range_check)
         self._offsets, self._units = schema.list_scalings()
         self._salts = compute_column_salts(schema.categorical_columns)
 
@@ -116,6 +118,8 @@ class Scorer:
         if len(rows) >= MIN_VALUE_COUNT:
             sums = summarize_columns(self.schema, compress_numbers(numbers, self._offsets, self._units))
             self._range_check.check_sums(sums)
+        else:
+            self._stream_check.check_numbers(numbers)
         return numbers, np.array([row[numeric_count:] for row in rows], np.uint64).reshape(len(rows), len(self._salts))
 
     def _convert_record(self, record: Record, index: int, timestamps: dict[str, list[Any]]) -> list[float]:
