@@ -198,7 +198,8 @@ def run_phases(nodes, options, member_ids):
                 if role in ("store", "storage"):
                     pins.append(pin_head(old_checkout))
             time.sleep(options.phase_seconds / 2)
-        pins.append(pin_head(NEW_CHECKOUT))
+        # The new commands need upgraded replicas.
+        pins.append(pin_head(NEW_CHECKOUT if "store" in upgrade_times else old_checkout))
     return pins, upgrade_times
 
 
