@@ -207,3 +207,11 @@ async def test_later_process_accepts_no_majority_of_revoked_replicas_and_no_revo
         await store.verify_head("ba")
     store.served_indices["c/store"], store.trust = 3, store.create_trust()
     assert await store.verify_head("cd") == HEAD
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing on disk names the true first roster")
+async def test_client_without_a_saved_roster_refuses_a_revoked_admins_first_roster(store):
+    store.append_roster("ay", "y")
+    store.urls = REPLICA_IDS[:1]
+    with pytest.raises((SignatureError, UnavailableError)):
+        await store.verify_head("a")

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import functools
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -233,3 +234,15 @@ async def test_pin_is_not_removed_through_the_ledger(cluster, adversary):
     await (await cluster.connect(cluster.admin_id, 1)).pin_version(1)
     await write_key(adversary, PINS_KEY, [])
     assert (await cluster.replicas[1].ledger.refresh()).pins == (1,)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no admin signs a rollback")
+async def test_rollback_that_no_admin_requested_is_not_signed(cluster, adversary, monkeypatch):
+    for replica in cluster.replicas.values():
+        monkeypatch.setattr(replica.ledger, "commit_version", AsyncMock(return_value=False))
+    replica, manifest = cluster.replicas[1], cluster.head.manifest
+    rollback = Rollback(1, manifest.record_hash, "0" * 64, cluster.admin_id)
+    await adversary.write_ledger(seal=replace(manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, rollback=rollback))
+    buffer = (await replica.ledger.refresh()).get_sealed_buffer()
+    with pytest.raises(UnavailableError):
+        await replica.chain_verifier.verify_buffer(buffer)
