@@ -89,16 +89,21 @@ def test_rates_cover_the_last_minute(interval, merged_count, seconds_since_commi
     assert compute_rates(versions, seconds_since_commit) == expected
 
 
+NORTH_MEMBERSHIP = SimpleNamespace(roster=SimpleNamespace(members={f"north/{index}" for index in range(100)}))
+
+
 async def test_slow_exchanges_never_make_a_contact_more_recent(monkeypatch):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr("volary.store.monitoring.contacts.time", clock)
 
-    async def fetch_resource(peer, path):
+    async def fetch_resource(peer, path, limits):
         body, clock.now = replicas[peer].encode_contacts(), clock.now + 2
         return body
 
     def create_contacts(peer):
-        return Contacts(SimpleNamespace(list_reachable_peers=lambda: [peer], fetch_resource=fetch_resource))
+        return Contacts(
+            SimpleNamespace(list_reachable_peers=lambda: [peer], fetch_resource=fetch_resource), NORTH_MEMBERSHIP
+        )
 
     replicas = {"a": create_contacts("b"), "b": create_contacts("a")}
     replicas["a"].record_trainer("north/1")
@@ -157,13 +162,15 @@ async def test_later_exchanges_carry_only_new_contacts(monkeypatch):
     clock, body_sizes = SimpleNamespace(now=0.0, monotonic=lambda: clock.now), []
     monkeypatch.setattr("volary.store.monitoring.contacts.time", clock)
 
-    async def fetch_resource(peer, path):
+    async def fetch_resource(peer, path, limits):
         max_age = path.partition("max_age=")[2]
         body_sizes.append(len(body := source.encode_contacts(float(max_age) if max_age else None)))
         return body
 
-    source = Contacts(None)
-    reader = Contacts(SimpleNamespace(list_reachable_peers=lambda: ["source"], fetch_resource=fetch_resource))
+    source = Contacts(None, NORTH_MEMBERSHIP)
+    reader = Contacts(
+        SimpleNamespace(list_reachable_peers=lambda: ["source"], fetch_resource=fetch_resource), NORTH_MEMBERSHIP
+    )
     for trainer_count in (100, 1):
         for index in range(trainer_count):
             source.record_trainer(f"north/{index}")

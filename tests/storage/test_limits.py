@@ -17,7 +17,7 @@ from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal
 from volary.protocol.storage import Registration, RegistrationResult
 from volary.protocol.update import UpdateHeader, compute_update_id
-from volary.storage import admission, node, request_limits, submission
+from volary.storage import admission, node, submission
 from volary.storage.admission import UploadPacer
 from volary.storage.submission import StorageSubmissions
 from volary.store.shards import inventories
@@ -123,13 +123,13 @@ async def test_a_node_refuses_large_requests_and_ends_slow_ones(tmp_path, monkey
             await asyncio.Event().wait()
 
         cluster.nodes[1].log.read_bundles = hang_read
-        monkeypatch.setattr(request_limits, "MAX_BYTES_PER_CALLER", 2**21 - 1)
+        monkeypatch.setattr(limits, "max_bytes_per_caller", 2**21 - 1)
         task = asyncio.create_task(calls.read_bundles(node_id, []))
         await wait_until(lambda: reads)
         with pytest.raises(UnavailableError, match="in transit"):
             await calls.read_bundles(node_id, [])
         limits._sizes.clear()
-        monkeypatch.setattr(request_limits, "REQUEST_TIMEOUT_SECONDS", 0.1)
+        monkeypatch.setattr(limits, "timeout", 0.1)
         with pytest.raises(UnavailableError):
             await calls.read_bundles(node_id, [])
         assert (len(reads), limits._sizes[cluster.get_node_id(0)]) == (2, 0)

@@ -22,10 +22,10 @@ UNKNOWN_IDS = [compute_hash(b"%d" % index) for index in range(200)]
 async def test_a_search_for_many_updates_needs_one_request_per_peer(tmp_path, monkeypatch, peer):
     fetch_resource, paths = Peers.fetch_resource, []
 
-    async def record_request(peers, member_id, path, body=None):
+    async def record_request(peers, member_id, path, *arguments):
         paths.append(path)
         is_unknown_path = peer == "old_release" and path == "/v1/peer/searches"
-        return None if is_unknown_path else await fetch_resource(peers, member_id, path, body)
+        return None if is_unknown_path else await fetch_resource(peers, member_id, path, *arguments)
 
     async with Cluster(tmp_path, replica_count=3) as cluster:
         blobs = cluster.replicas[0].blobs

@@ -22,8 +22,8 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import UpdateState
-from volary.protocol.roster import Roster
+from volary.protocol.messages import Acknowledgement, UpdateState, Witness
+from volary.protocol.roster import Roster, Signature
 from volary.protocol.update import compute_update_id
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.view import CUT_AT_OWN_REVISION, INBOX_PREFIX, SEAL_KEY, InboxValue, encode_versioned
@@ -340,6 +340,19 @@ async def test_fork_that_one_replica_writes_to_the_ledger_is_not_archived(tmp_pa
             with pytest.raises(UnavailableError, match="does not descend"):
                 await replica.archiver.archive_versions()
             assert replica.archiver.find_catalog(3) is None
+
+
+async def test_false_base_version_of_an_archived_update_is_not_signed_and_halts_nothing(tmp_path):
+    async with start_aged_cluster(tmp_path, 3, head_version=7) as (cluster, _):
+        update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])
+        replica, *others = cluster.replicas.values()
+        for base_version in (0, 1, 5, 2**53 - 2):
+            signed = replica.signer.sign(Acknowledgement(0, update_id, trainer, 1, base_version))
+            [answer] = (await replica.confirmations.answer_statements([signed.body])).answers
+            assert isinstance(answer, bytes) == (base_version == 0)
+            # As signers of release 0.8.0 would.
+            cosignature = Signature(others[0].signer.certificate, others[0].signer.sign_body(signed.body))
+            await replica.witnesses.check_witness(Witness(acknowledgement=replace(signed, cosignatures=(cosignature,))))
 
 
 async def verify_discarded_buffer(cluster, adversary, update_id, value):

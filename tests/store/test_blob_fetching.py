@@ -17,7 +17,7 @@ BLOBS = {compute_hash(data): data for data in (b"%d" % index for index in range(
 
 @pytest.mark.parametrize("is_partitioned", [True, False], ids=["partitioned", "empty"])
 async def test_batch_that_one_peer_does_not_deliver_goes_to_another(tmp_path, is_partitioned):
-    async def fetch_resource(peer, path, body=None):
+    async def fetch_resource(peer, path, limits, body=None):
         assert body is not None, "a blob is fetched singly"
         names = decode_object(body, list[str])
         if peer == "intact":

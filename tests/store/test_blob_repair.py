@@ -25,7 +25,7 @@ class Peer:
 
     list_reachable_peers = list_peers
 
-    async def fetch_resource(self, _, path, body=None):
+    async def fetch_resource(self, _, path, limits, body=None):
         if self.failure_count:
             self.failure_count -= 1
             raise UnavailableError("the peer is down")

@@ -17,7 +17,7 @@ from volary.concurrency import cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
-from volary.store.api import connections, downloads
+from volary.store.api import connections, downloads, messages
 from volary.testbed.faults.misuse import format_request, read_response
 
 pytestmark = pytest.mark.integration
@@ -100,6 +100,50 @@ async def test_connection_above_the_limit_replaces_the_least_recently_used(tmp_p
             await exchange(opened[index], STATUS_REQUEST)
         await wait_until(opened[2][1].is_closing, timeout=20)
         assert [writer.is_closing() for _, writer in opened] == [False, False, True, False, False]
+
+
+@on_uvloop
+async def test_connections_of_a_replica_are_limited(tmp_path, monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTIONS_PER_SERVER", 2)
+    async with Cluster(tmp_path) as cluster:
+        opened = [await open_connection(cluster, cluster.replica_ids[0]) for _ in range(3)]
+        for connection in opened:
+            await exchange(connection, STATUS_REQUEST)
+        await wait_until(lambda: sum(writer.is_closing() for _, writer in opened) == 1)
+
+
+@pytest.mark.parametrize(
+    ("member_id", "method", "path", "max_size"),
+    [
+        (OBSERVER_ID, "PUT", "/v1/lost-rosters", 2**24),
+        ("store0/replica", "POST", "/v1/peer/blobs?chain_id=", 2**28),
+    ],
+)
+@on_uvloop
+async def test_unfinished_bodies_of_a_member_are_bounded(tmp_path, monkeypatch, member_id, method, path, max_size):
+    monkeypatch.setattr(messages, "BODY_STALL_SECONDS", 600)
+
+    async def start_request(size):
+        connection = await open_connection(cluster, member_id)
+        return await exchange(connection, format_request(method, path, f"Content-Length: {size}") + b"{")
+
+    async with Cluster(tmp_path) as cluster:
+        assert f"the limit is {max_size}".encode() in await start_request(max_size + 1)
+        tasks = [asyncio.create_task(start_request(max_size)) for _ in range(4)]
+        await wait_until(lambda: sum(task.done() for task in tasks) == 3)
+        assert all(b"rate_limited" in task.result() for task in tasks if task.done())
+        assert (await cluster.commit_versions()).head.version == 1
+        await cancel_tasks(tasks)
+
+
+@pytest.mark.parametrize("limit", ["BODY_STALL_SECONDS", "BODY_TIMEOUT_SECONDS"])
+@on_uvloop
+async def test_unfinished_body_times_out(tmp_path, monkeypatch, limit):
+    monkeypatch.setattr(messages, "BODY_STALL_SECONDS", 600)
+    monkeypatch.setattr(messages, limit, 0.1)
+    async with Cluster(tmp_path) as cluster:
+        request = format_request("POST", "/v1/witness", "Content-Length: 2") + b"{"
+        assert b"upload_interrupted" in await exchange(await open_connection(cluster, OBSERVER_ID), request)
 
 
 @pytest.mark.parametrize("idle_host", ["127.0.0.1", "127.0.0.2"])

@@ -40,7 +40,7 @@ async def cluster(tmp_path):
 
 @pytest.fixture
 def adversary(cluster, monkeypatch):
-    return FaultyReplica(cluster.replicas[0], monkeypatch)
+    return FaultyReplica(cluster.replicas[0], monkeypatch, forges_commits=True)
 
 
 async def store_chain_blob(adversary, value):

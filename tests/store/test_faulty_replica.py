@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -11,16 +12,18 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
 from volary.client import store_client
 from volary.client.download import download_version
-from volary.client.transport import StallError
+from volary.client.transport import Request, StallError, Transport
 from volary.codec.snapshot import describe_snapshot
+from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.quorum import verify_model_certificate
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
+from volary.identity.tls import create_client_context
 from volary.protocol.chain import MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.evaluation import EvaluationStatus, VersionQuality
-from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState, Witness
+from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, RollbackRequest, UpdateState, Witness
 from volary.protocol.outcome_tree import OutcomeTree
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
 from volary.protocol.update import compute_update_id
@@ -119,11 +122,11 @@ async def test_shared_certificate_proves_only_its_own_nonces(cluster, adversary,
 
 
 async def test_late_signer_of_a_bare_majority_is_asked_again(cluster, monkeypatch):
-    async def stall_once(peer, path, body=None):
+    async def stall_once(peer, path, *arguments):
         if path == STATEMENTS_PATH and peer == signer_id and not stalled_paths:
             stalled_paths.append(path)
             raise StallError("no progress")
-        return await fetch_resource(peer, path, body)
+        return await fetch_resource(peer, path, *arguments)
 
     replica, signer_id, stalled_paths = cluster.replicas[0], cluster.replicas[1].member_id, []
     fetch_resource = replica.peers.fetch_resource
@@ -288,6 +291,34 @@ async def test_false_state_is_not_accepted(cluster, adversary, fault):
     assert_refused(adversary, StateStatement)
 
 
+@pytest.mark.parametrize("change", ["pin", "unpin", "rollback", "roster"])
+async def test_admin_change_is_not_confirmed_while_only_etcd_has_a_quorum(cluster, change, monkeypatch):
+    async def refuse_statements(bodies):
+        raise UnavailableError("the etcd member is rejoining")
+
+    admin = await cluster.connect(cluster.admin_id, 0)
+    roster, signed = await admin.get_roster()
+    roster = replace(roster, number=1, parent=compute_roster_hash(signed))
+    signed = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
+    request = {
+        "pin": Request("PUT", "/v1/pins/1"),
+        "unpin": Request("DELETE", "/v1/pins/1"),
+        "rollback": Request("POST", "/v1/rollbacks", msgspec.json.encode(RollbackRequest(0, 1))),
+        "roster": Request("PUT", "/v1/roster", msgspec.json.encode(signed)),
+    }[change]
+    context = create_client_context(cluster.consortium.credentials[cluster.admin_id])
+    cluster.push_async_callback((transport := Transport(context, REPLICA_DNS_NAME)).aclose)
+
+    async def is_refused_for_signatures():
+        with pytest.raises(RefusalError) as refusal:
+            await transport.send_request(cluster.urls[0], request, 60)
+        return "fewer than 2 replicas signed the StateStatement" in refusal.value.message
+
+    for index in (1, 2):
+        monkeypatch.setattr(cluster.replicas[index].confirmations, "answer_statements", refuse_statements)
+    await wait_until(is_refused_for_signatures)
+
+
 async def test_statements_of_one_replica_do_not_halt_the_store(cluster, adversary):
     head = adversary.sign_alone(HeadStatement(0, 10**9, "0" * 64))
     acknowledgement = adversary.sign_alone(Acknowledgement(0, "0" * 64, cluster.trainer_ids[0], 9, 1))
@@ -305,6 +336,26 @@ async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, adve
     adversary.replace_method("confirmations.answer_statements", withhold_signatures)
     assert (await cluster.commit_versions(2)).head.version == 3
     assert (await download_version(await cluster.connect(cluster.admin_id, 1)))[0].version == 3
+
+
+@pytest.mark.parametrize("answer", [Verdict.REFUTED, b"no signature"])
+async def test_committer_that_withholds_its_own_signature_waits_for_a_late_signer(cluster, adversary, answer):
+    """The spare signer starts its step only after SPARE_SIGNER_DELAY_SECONDS."""
+    certificate = adversary.replica.signer.certificate
+    adversary.replace_method(
+        "confirmations.answer_statements", lambda bodies: asyncio.sleep(0, Answers(certificate, [answer] * len(bodies)))
+    )
+    for index, replica in cluster.replicas.items():
+        replica.scheduler._get_rank = lambda index=index: 3 * index // 2
+    assert (await cluster.commit_versions()).head.version == 2
+
+
+@pytest.mark.parametrize("base_version", [0, 1, 2**53 - 2])
+async def test_acknowledgement_of_a_merged_update_is_signed_only_with_its_base_version(cluster, base_version):
+    update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])
+    body = encode_object(Acknowledgement(0, update_id, trainer, 1, base_version))
+    [answer] = (await cluster.replicas[1].confirmations.answer_statements([body])).answers
+    assert isinstance(answer, bytes) if base_version == 0 else answer is Verdict.REFUTED
 
 
 async def test_trainers_poll_proves_the_outcome_of_an_update_that_it_did_not_name(cluster):

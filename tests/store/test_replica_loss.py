@@ -201,9 +201,9 @@ async def test_update_whose_only_copy_is_on_a_stopped_replica_is_merged_after_it
 async def test_rejoin_fetches_the_chain_in_pages_and_steps_on_a_packed_parent(tmp_path, monkeypatch):
     paths, fetch_resource = [], Peers.fetch_resource
 
-    async def record_path(self, peer, path, body=None):
+    async def record_path(self, peer, path, *arguments):
         paths.append(path)
-        return await fetch_resource(self, peer, path, body)
+        return await fetch_resource(self, peer, path, *arguments)
 
     monkeypatch.setattr("volary.store.blobs.directory.UNPACKED_CHAIN_BLOB_COUNT", 8)
     monkeypatch.setattr("volary.store.chain.history.MAX_VERSIONS_PER_PAGE", 10)

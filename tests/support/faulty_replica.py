@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from volary.protocol.encoding import encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Signature
+from volary.protocol.statements import StepStatement
 from volary.store.ledger.view import HEAD_KEY, INBOX_PREFIX, SEAL_KEY, InboxValue, encode_versioned
 from volary.store.metadata.interface import Transaction
 from volary.store.quorum.verdicts import Answers
@@ -13,10 +14,13 @@ from volary.store.quorum.verdicts import Answers
 class FaultyReplica:
     """It signs every statement. If the honest replicas refuse one, it fills the certificate with its own signatures.
 
+    It signs no step alone, unless `forges_commits`: its own turn to commit would otherwise stop the store whenever an
+    honest signer is late.
+
     `refusals` holds each statement that they refused. Tests add the lie itself with `replace_method`.
     """
 
-    def __init__(self, replica, monkeypatch):
+    def __init__(self, replica, monkeypatch, forges_commits=False):
         self.replica = replica
         self.refusals = []
         self._monkeypatch = monkeypatch
@@ -26,6 +30,8 @@ class FaultyReplica:
             return Answers(replica.signer.certificate, list(map(replica.signer.sign_body, bodies)))
 
         async def certify_or_sign_alone(statement, timeout=None, quorum=None):
+            if isinstance(statement, StepStatement) and not forges_commits:
+                return await certify(statement, quorum=quorum)
             try:
                 return await certify(statement, 1.0, quorum)
             except UnavailableError:

@@ -1,5 +1,6 @@
 """Reads one HTTP/1.1 response of an untrusted server within size limits, without I/O. llhttp parses it."""
 
+from collections.abc import Callable
 from http import HTTPStatus
 
 import httptools
@@ -20,7 +21,10 @@ class HttpProtocolError(ConnectionError):
 class ResponseParser:
     """Skips interim responses. The body of a success extends `received`, from its present end if the status is 206."""
 
-    def __init__(self, max_size: int, received: bytearray | None = None) -> None:
+    def __init__(
+        self, max_size: int, received: bytearray | None = None, reserve_bytes: Callable[[int], None] | None = None
+    ) -> None:
+        self._reserve_bytes = reserve_bytes
         self.status = 0
         self.received_size = 0
         """Of the body."""
@@ -83,6 +87,8 @@ class ResponseParser:
     def on_body(self, body: bytes) -> None:
         if not self.status:
             raise HttpProtocolError("an interim response has a body")
+        if self._reserve_bytes is not None:
+            self._reserve_bytes(len(body))
         self._body[self._offset : self._offset + len(body)] = body
         self._offset += len(body)
         self.received_size += len(body)

@@ -68,6 +68,8 @@ class Request:
     """A GET that returns an `UploadProgress`. It is polled through a proxy, which hides progress from the kernel."""
     body_offset: int = 0
     """The `UploadProgress.offset` at which `body` starts."""
+    reserve_bytes: Callable[[int], None] | None = None
+    """Receives the size of each part of the response body before it is stored, and may raise IntegrityError."""
 
 
 class _Watchdog:
@@ -81,7 +83,7 @@ class _Watchdog:
         self.connection: Connection | None = None
         self.is_connected = False
         """The TCP handshake has ended. `connection` is set only after the TLS handshake."""
-        self.parser = ResponseParser(request.max_size, request.received)
+        self.parser = ResponseParser(request.max_size, request.received, request.reserve_bytes)
         self.reported_size = 0
         """The bytes of the body that the request's `progress_path` has last reported."""
         self.meter = current_meter.get(TransferMeter())

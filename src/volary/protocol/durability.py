@@ -7,6 +7,7 @@ from typing import TypeAlias
 
 import msgspec
 
+from volary.protocol.encoding import Count
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
 
 VersionRange: TypeAlias = tuple[int, int]
@@ -16,13 +17,13 @@ VersionRange: TypeAlias = tuple[int, int]
 class Inventory(msgspec.Struct, frozen=True):
     """A replica's comparison of its disk with its retention plan."""
 
-    oldest_version: int
+    oldest_version: Count
     missing_versions: VersionRanges
     """It lacks their manifest or record, or they are retained and it cannot rebuild them alone."""
-    missing_payload_count: int
+    missing_payload_count: Count
     has_unreadable_files: bool = False
     """A read error on a delta or a snapshot, which may be transient, can be the cause of `missing_versions`."""
-    unarchived_count: int = 0
+    unarchived_count: Count = 0
     """The hot versions beyond the usual number, once they make up half a segment."""
 
 

@@ -45,4 +45,4 @@ def decode_object(data: Buffer, object_type: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(view[1:], type=object_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise IntegrityError(f"invalid {object_type.__name__}: {error}") from error
+        raise IntegrityError(f"invalid {getattr(object_type, '__name__', 'object')}: {error}") from error

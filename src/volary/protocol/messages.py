@@ -205,19 +205,19 @@ class RollbackRequest(msgspec.Struct, frozen=True):
 class ReplicaHealth(msgspec.Struct, frozen=True):
     member_id: str
     url: str
-    state: str
+    state: Annotated[str, msgspec.Meta(pattern=r"\A[a-z_]{1,32}\Z")]
     """`ready`, `starting` (not yet caught up), `repairing` (it serves, but lacks something that the store retains),
     `no_quorum` (it or its etcd member has lost the majority), `disk_full`, `lagging` (it cannot index the head) or
     `unreachable`."""
-    head_version: int | None = None
+    head_version: Count | None = None
     is_metadata_leader: bool = False
-    free_disk_bytes: int | None = None
+    free_disk_bytes: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] | None = None
     inventory: Inventory | None = None
     etcd_error: str | None = None
     """Why its etcd member does not vote, including etcd's own last error."""
-    heartbeat_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    heartbeat_seconds: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] = msgspec.field(default_factory=dict)
     """By peer: the median duration of this replica's recent heartbeats."""
-    rule_version: int | None = None
+    rule_version: Count | None = None
     """Of the steps that its release computes. None while it is unreachable."""
     is_fetching_payloads: bool = False
     """Its step waits for payloads that it lacks, so another replica should compute the step too."""

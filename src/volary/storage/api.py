@@ -25,7 +25,6 @@ from volary.storage.copies import SliceCopies
 from volary.storage.denials import Denials
 from volary.storage.downloads import BlobCache
 from volary.storage.metrics import StorageMetrics
-from volary.storage.request_limits import RequestLimits
 from volary.storage.scatter import Scatter
 from volary.storage.slice_log import SliceLog
 from volary.storage.step_sessions import StepSessions
@@ -40,6 +39,7 @@ from volary.store.api.messages import (
     parse_fields,
     read_object,
 )
+from volary.store.api.request_limits import RequestLimits
 from volary.store.api.routes import ANY_ROLE, SERVER_ROLES, Route
 from volary.store.api.updates import discard_body, parse_submit
 from volary.store.ledger.membership import Membership
@@ -49,6 +49,10 @@ from volary.store.submit.uploads import RateLimiter, Uploads
 SUBMITS_PER_SECOND = 8.0
 """Per trainer."""
 _MAX_QUERY_BYTES = 16 * 2**20
+
+
+def _create_request_limits() -> RequestLimits:
+    return RequestLimits(max_bytes_per_caller=2 * messages.MAX_STEP_BYTES, min_request_bytes=2**20, timeout=60.0)
 
 
 def _create_response(value: object) -> web.Response:
@@ -144,7 +148,7 @@ class SliceApi:
     sessions: StepSessions
     denials: Denials
     is_gateway_stalled: Callable[[], bool]
-    _limits: RequestLimits = field(default_factory=RequestLimits, init=False)
+    _limits: RequestLimits = field(default_factory=_create_request_limits, init=False)
 
     def list_routes(self) -> list[Route]:
         routes = [

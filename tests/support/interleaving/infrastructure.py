@@ -186,7 +186,7 @@ class ScheduledPeers:
 
         return self._network.call_remote(store_blob, timeout_result=False)
 
-    async def fetch_resource(self, peer, path):
+    async def fetch_resource(self, peer, path, limits):
         *_, kind, name = path.split("/")
 
         def read_blob(_):
@@ -194,7 +194,7 @@ class ScheduledPeers:
 
         return await self._network.call_remote(read_blob)
 
-    async def fetch_from_any(self, path):
+    async def fetch_from_any(self, path, verify_body):
         return None
 
 

@@ -9,17 +9,17 @@ from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.protocol.attribution import AttributionScope
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import QuorumQuery
 from volary.protocol.roster import Role, Signed
 from volary.protocol.statements import ModelStatement, OutcomeStatement
-from volary.store.api.messages import create_json_response, parse_fields, read_message
+from volary.store.api.messages import create_json_response, parse_fields, read_message, read_object
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 from volary.store.quorum.certifier import MODEL_TIMEOUT_SECONDS, Certifier, retry_if_refuted
-from volary.store.quorum.confirmation import Confirmations, describe_state
+from volary.store.quorum.confirmation import Confirmations
 from volary.store.quorum.verdicts import MAX_BATCH_SIZE, STATEMENTS_PATH
 from volary.store.submit.submission import RESPONSE_SECONDS
 from volary.store.submit.uploads import RateLimiter
@@ -27,6 +27,7 @@ from volary.store.submit.uploads import RateLimiter
 MODELS_PER_SECOND = 10.0
 """Per member."""
 
+_MAX_BATCH_BYTES = 2**20
 _Bodies = Annotated[list[bytes], msgspec.Meta(max_length=MAX_BATCH_SIZE)]
 
 
@@ -69,19 +70,15 @@ class CertificateApi:
         ]
 
     async def _sign_statements(self, request: web.Request, caller: Identity) -> web.Response:
+        bodies: list[bytes] = await read_object(request, _Bodies, _MAX_BATCH_BYTES)
         try:
-            bodies: list[bytes] = decode_object(await request.read(), _Bodies)
             return web.Response(body=encode_object(await self.confirmations.answer_statements(bodies)))
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
 
     async def _get_state(self, request: web.Request, caller: Identity) -> web.Response:
         nonce = parse_fields(request.query, QuorumQuery).nonce
-
-        async def certify_state() -> Signed:
-            return await self.certifier.certify(describe_state(await self.ledger.refresh(barrier=False), nonce))
-
-        return create_json_response(await retry_if_refuted(certify_state))
+        return create_json_response(await self.certifier.certify_state(self.ledger, nonce))
 
     async def _certify_model(self, request: web.Request, caller: Identity) -> web.Response:
         self._model_limiter.check_rate(caller.member_id, MODELS_PER_SECOND)

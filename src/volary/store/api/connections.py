@@ -28,7 +28,9 @@ Acceptor: TypeAlias = Callable[[Callable[[], asyncio.BaseProtocol]], contextlib.
 """Within its block, it opens each incoming connection with a protocol from its argument."""
 
 MAX_CONNECTIONS_PER_MEMBER = 32
-"""A further one replaces the least recently used. Replicas and storage nodes are exempt."""
+"""A further one replaces the least recently used."""
+MAX_CONNECTIONS_PER_SERVER = 1024
+"""The same for a replica or a storage node. The oldest is replaced, since their reads are not recorded."""
 MAX_ANONYMOUS_CONNECTIONS = 1024
 """A further one replaces one of the address that has the most."""
 MAX_UNADMITTED_BYTES = 16 * 1024
@@ -123,7 +125,8 @@ class Connections:
         else:
             group = self._by_member.setdefault(connection.account, [])
             group.append(connection)
-            if len(group) > MAX_CONNECTIONS_PER_MEMBER and connection.caller.role not in SERVER_ROLES:
+            is_server = connection.caller.role in SERVER_ROLES
+            if len(group) > (MAX_CONNECTIONS_PER_SERVER if is_server else MAX_CONNECTIONS_PER_MEMBER):
                 min(group, key=lambda other: other.activity_time).abort()
 
     def remove_connection(self, connection: "Connection") -> None:

@@ -8,10 +8,10 @@ from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.identity.signatures import SignatureError, Verifier
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.roster import Role, Signed
-from volary.store.api.messages import create_empty_response, create_json_response, read_message
+from volary.store.api.messages import create_empty_response, create_json_response, read_message, read_object
 from volary.store.api.routes import Route
 from volary.store.monitoring.evaluation import PROPOSAL_PATH, REPORTS_PATH, Evaluations, Reset
 from volary.store.monitoring.report_pool import ReportCursor, verify_report
@@ -61,8 +61,7 @@ class EvaluationApi:
         return create_empty_response()
 
     async def _get_reports(self, request: web.Request, caller: Identity) -> web.Response:
-        with _refuse_invalid_message():
-            cursor = decode_object(await request.read(), ReportCursor)
+        cursor = await read_object(request, ReportCursor)
         return web.Response(body=encode_object(self.evaluations.pool.get_page(cursor)))
 
     async def _get_proposal(self, request: web.Request, caller: Identity) -> web.Response:

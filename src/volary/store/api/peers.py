@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
@@ -15,11 +16,14 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role
 from volary.store.api.messages import (
+    MAX_MESSAGE_BYTES,
     BlobPath,
     UpdatePath,
     create_empty_response,
     create_json_response,
     parse_fields,
+    read_body,
+    read_chunks,
     read_object,
 )
 from volary.store.api.routes import Route
@@ -29,6 +33,8 @@ from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.membership import Membership
 from volary.store.monitoring.contacts import Contacts
+from volary.store.peers.calls import MAX_PUSH_BYTES
+from volary.store.peers.limits import BLOB_LIMITS
 from volary.store.peers.replication import MAX_SEARCH_COUNT, ReplicatedBlobs
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
@@ -36,6 +42,7 @@ from volary.store.submit.submission import INLINE_VALIDATION_BYTES
 from volary.store.supervisor import EtcdSupervisor
 
 _MAX_SEARCH_BYTES = 128 * MAX_SEARCH_COUNT
+_Blobs = Annotated[list[Blob], msgspec.Meta(max_length=MAX_PUSH_BYTES // 16)]
 
 
 class _SnapshotPath(msgspec.Struct):
@@ -64,7 +71,7 @@ class _KindPath(msgspec.Struct):
 
 def _decode_blobs(chunks: list[bytes]) -> list[Blob]:
     """Raise IntegrityError unless each blob has its name. Joining and hashing release the GIL."""
-    blobs = decode_object(b"".join(chunks), list[Blob])
+    blobs: list[Blob] = decode_object(b"".join(chunks), _Blobs)
     for blob in blobs:
         verify_blob(blob.kind, blob.name, blob.data)
     return blobs
@@ -131,9 +138,7 @@ class PeerApi:
         return await handler(request, caller)
 
     async def _store_blobs(self, request: web.Request, caller: Identity) -> web.Response:
-        chunks = []
-        while chunk := (await request.content.readchunk())[0]:  # aiohttp's `iter_chunks` never ends on an empty body.
-            chunks.append(chunk)
+        chunks = await read_chunks(request, BLOB_LIMITS.max_size)
         try:
             is_large = sum(map(len, chunks)) > INLINE_VALIDATION_BYTES
             blobs = await asyncio.to_thread(_decode_blobs, chunks) if is_large else _decode_blobs(chunks)
@@ -174,10 +179,7 @@ class PeerApi:
 
     async def _read_blobs(self, request: web.Request, caller: Identity) -> web.Response:
         kind = parse_fields(request.match_info, _KindPath).kind
-        try:
-            names = decode_object(await request.read(), list[Hash])
-        except IntegrityError as error:
-            raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
+        names = await read_object(request, list[Hash], _MAX_SEARCH_BYTES)
         return web.Response(body=encode_object(await asyncio.to_thread(self.blobs.directory.read_blobs, kind, names)))
 
     async def _search_updates(self, request: web.Request, caller: Identity) -> web.Response:
@@ -235,4 +237,5 @@ class PeerApi:
     async def _call_supervisor(self, request: web.Request, caller: Identity) -> web.Response:
         if self.supervisor is None:
             raise RefusalError(Reason.NOT_FOUND, "an embedded store has no etcd supervisor")
-        return web.Response(body=await self.supervisor.handle_peer_request(caller.member_id, await request.read()))
+        body = await read_body(request, MAX_MESSAGE_BYTES)
+        return web.Response(body=await self.supervisor.handle_peer_request(caller.member_id, body))

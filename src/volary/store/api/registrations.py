@@ -6,7 +6,9 @@ inventories show that it is stored.
 
 import asyncio
 from dataclasses import dataclass
+from typing import Annotated
 
+import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity, read_fingerprint
@@ -26,6 +28,7 @@ from volary.store.shards.nodes import StorageNodes
 from volary.store.submit.submission import RESPONSE_SECONDS, Submissions
 
 _MAX_REGISTRATION_BYTES = 4096
+_Registrations = Annotated[list[Registration], msgspec.Meta(max_length=MAX_BATCH_SIZE)]
 
 
 class _PayloadNeededError(Exception):
@@ -49,7 +52,9 @@ class RegistrationApi:
         return [Route("POST", REGISTRATIONS_PATH, self._register_updates, [Role.STORAGE], is_write=True)]
 
     async def _register_updates(self, request: web.Request, caller: Identity) -> web.Response:
-        registrations = await read_object(request, list[Registration], MAX_BATCH_SIZE * _MAX_REGISTRATION_BYTES)
+        registrations: list[Registration] = await read_object(
+            request, _Registrations, MAX_BATCH_SIZE * _MAX_REGISTRATION_BYTES
+        )
         return web.Response(body=encode_object(await asyncio.gather(*map(self._find_result, registrations))))
 
     async def _find_result(self, registration: Registration) -> RegistrationResult:

@@ -25,6 +25,7 @@ from volary.store.api.messages import (
     create_empty_response,
     create_json_response,
     parse_fields,
+    read_chunks,
 )
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes
@@ -51,7 +52,7 @@ def parse_submit(request: web.Request, trainer: str) -> tuple[str, SubmitQuery, 
 
 
 async def discard_body(request: web.Request, caller: Identity) -> web.Response:
-    await request.clone(client_max_size=MAX_WARM_UP_BYTES + 1).read()
+    await read_chunks(request, MAX_WARM_UP_BYTES)
     return create_empty_response()
 
 

@@ -1,14 +1,14 @@
 """Reads manifests and records in pages, backwards from a trusted hash, from the local disk or from a peer."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Container
-from typing import TypeAlias
+from typing import Annotated, TypeAlias
+
+import msgspec
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import IntegrityError
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.packs import MAX_PACK_BYTES
 from volary.store.peers.calls import Peers
@@ -19,6 +19,7 @@ _MIN_PACKED_VERSION_COUNT = 8
 
 Page: TypeAlias = list[tuple[bytes, bytes]]
 """The manifests and records of consecutive versions, newest first."""
+_PeerPage = Annotated[Page, msgspec.Meta(max_length=MAX_VERSIONS_PER_PAGE)]
 
 
 def _collect_page(read_blob: Callable[[str], bytes | None], manifest_hash: str | None, max_count: int) -> Page:
@@ -65,10 +66,11 @@ async def load_page(
     if page := await read_local_page(blobs, manifest_hash, max_count):
         return page, False
     if max_count >= _MIN_PACKED_VERSION_COUNT:
-        body = await peers.fetch_from_any(f"/v1/peer/history/{manifest_hash}/{max_count}")
-        with contextlib.suppress(IntegrityError):
-            if body and (page := await asyncio.to_thread(_verify_page, body, manifest_hash, max_count)):
-                return page, True
+        path = f"/v1/peer/history/{manifest_hash}/{max_count}"
+        if peer_page := await peers.fetch_from_any(
+            path, lambda body: asyncio.to_thread(_verify_page, manifest_hash, max_count, body)
+        ):
+            return peer_page, True
     data = await blobs.read_blob(BlobKind.CHAIN, manifest_hash)
     record_hash = decode_object(data, Manifest).record_hash
     try:
@@ -79,6 +81,7 @@ async def load_page(
         return [(data, encode_object(VersionRecord()))], False
 
 
-def _verify_page(body: bytes, manifest_hash: str, max_count: int) -> Page:
-    received = {compute_hash(data): data for version in decode_object(body, Page) for data in version}
-    return _collect_page(received.get, manifest_hash, max_count)
+def _verify_page(manifest_hash: str, max_count: int, body: bytes) -> Page | None:
+    page: Page = decode_object(body, _PeerPage)
+    received = {compute_hash(data): data for version in page for data in version}
+    return _collect_page(received.get, manifest_hash, max_count) or None

@@ -250,6 +250,13 @@ class ChainIndex:
             outcomes |= {name: table[name] for name in names if name in table}
         return outcomes
 
+    async def read_base_version(self, version: int, update_id: str) -> int | None:
+        """Return the `base_version` that the record of `version` has for the update."""
+        archived = await self.segments.read_version(version) if version < self.first_hot_version else None
+        record = decode_object(archived[1], VersionRecord) if archived else self._get_record(version)
+        updates = (update for updates in (record.merged, record.rejected) for update in updates)
+        return next((update.base_version for update in updates if update.update_id == update_id), None)
+
     def _get_outcome_table(self, version: int) -> dict[str, Outcome]:
         if (table := self._outcome_tables.get(version)) is None:
             table = self._outcome_tables[version] = create_outcome_table(version, self._get_record(version))

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
-from typing import NamedTuple
+from typing import Annotated, NamedTuple, TypeAlias
 
 import msgspec
 from cryptography import x509
@@ -15,13 +15,22 @@ from cryptography import x509
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.monitoring import TrainerReport
+from volary.store.ledger.membership import Membership
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import MESSAGE_LIMITS
 
 EXCHANGE_INTERVAL = 3.0
 _MAX_EXCHANGE_AGE_SECONDS = 15.0
 _FULL_EXCHANGE_INTERVAL = 60.0
 """In between, a peer sends only its own new contacts. Full exchanges take a fifth of a core at 10,000 trainers."""
+_MAX_BYTES_PER_MEMBER = 1024
 _EMPTY_REPORT = TrainerReport()
+
+_MAX_AGE_SECONDS = 1e9
+"""An older contact is ignored. It is not refused, since a copied one ages further."""
+
+_Seconds: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e11)]
+"""An age, or a Unix time that `datetime` can represent. The bounds also exclude NaN."""
 
 
 def _decode_report(text: str) -> TrainerReport:
@@ -37,15 +46,16 @@ class _Handshake(NamedTuple):
 
 
 class _SharedContacts(msgspec.Struct, frozen=True):
-    trainer_ages: dict[str, float]
-    handshakes: dict[str, tuple[float, float]]
+    trainer_ages: dict[str, _Seconds]
+    handshakes: dict[str, tuple[_Seconds, _Seconds]]
     """By member: the age of its last handshake, and the expiry of the certificate that it presented."""
     trainer_reports: dict[str, TrainerReport] = {}
     """Of the last poll. Reports with the default values are omitted."""
 
 
 class Contacts:
-    def __init__(self, peers: Peers) -> None:
+    def __init__(self, peers: Peers, membership: Membership) -> None:
+        self._membership = membership
         self._peers = peers
         self._trainer_times: dict[str, float] = {}
         self._trainer_reports: dict[str, TrainerReport] = {}
@@ -106,18 +116,22 @@ class Contacts:
         is_full = start_time - self._full_exchange_times.get(peer, -math.inf) >= _FULL_EXCHANGE_INTERVAL
         # The periods overlap by EXCHANGE_INTERVAL, which covers the request's delay.
         query = "" if is_full else f"?max_age={start_time - self._exchange_times[peer] + EXCHANGE_INTERVAL:.3f}"
+        max_size = MESSAGE_LIMITS.max_size + _MAX_BYTES_PER_MEMBER * len(self._membership.roster.members)
+        limits = MESSAGE_LIMITS._replace(max_size=max_size)
         with contextlib.suppress(UnavailableError, IntegrityError):
-            if body := await self._peers.fetch_resource(peer, f"/v1/peer/contacts{query}"):
+            if body := await self._peers.fetch_resource(peer, f"/v1/peer/contacts{query}", limits):
                 self._merge_contacts(decode_object(body, _SharedContacts), start_time)
                 self._exchange_times[peer] = start_time
                 if is_full:
                     self._full_exchange_times[peer] = start_time
 
     def _merge_contacts(self, shared: _SharedContacts, start_time: float) -> None:
+        members, min_time = self._membership.roster.members, start_time - _MAX_AGE_SECONDS
         for member_id, age in shared.trainer_ages.items():
-            if start_time - age > self._trainer_times.get(member_id, -math.inf):
+            if member_id in members and start_time - age > self._trainer_times.get(member_id, min_time):
                 self._trainer_times[member_id] = start_time - age
                 self._trainer_reports[member_id] = shared.trainer_reports.get(member_id, _EMPTY_REPORT)
         for member_id, (age, expiry_time) in shared.handshakes.items():
-            if (known := self._handshakes.get(member_id)) is None or known.time < start_time - age:
+            known = self._handshakes.get(member_id)
+            if member_id in members and start_time - age > (known.time if known else min_time):
                 self._handshakes[member_id] = _Handshake(start_time - age, expiry_time)

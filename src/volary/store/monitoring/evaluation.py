@@ -44,6 +44,7 @@ from volary.store.monitoring.report_pool import (
     verify_report,
 )
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import CallLimits
 from volary.store.quorum.certifier import Certifier, RefutedError, retry_if_refuted
 from volary.store.quorum.verdicts import Verdict
 from volary.store.retention.archive import Archive
@@ -55,6 +56,7 @@ LATE_REPORT_TIMEOUT = 20.0
 TAKEOVER_SECONDS = 3.0
 """A due version waits this long for each replica that precedes this one."""
 _FETCH_TIMEOUT_SECONDS = 4.0
+_FETCH_LIMITS = CallLimits(128 * 2**20, _FETCH_TIMEOUT_SECONDS)
 _CERTIFICATION_TIMEOUT_SECONDS = 4 * _FETCH_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -223,7 +225,7 @@ class Evaluations:
 
     async def _copy_reports(self, peer: str) -> None:
         roster, key = self._ledger.view.roster, (peer, self._ledger.view.roster_hash)
-        with contextlib.suppress(UnavailableError, IntegrityError, TimeoutError):
+        with contextlib.suppress(UnavailableError, IntegrityError):
             data = await self._fetch_resource(peer, REPORTS_PATH, encode_object(self._cursors.get(key, ReportCursor())))
             page = decode_object(data, ReportPage)
             for item in await self._verify_reports(page.reports):
@@ -233,7 +235,7 @@ class Evaluations:
             self._cursors[key] = page.cursor
 
     async def _fetch_resource(self, peer: str, path: str, body: bytes | None = None) -> bytes:
-        return await asyncio.wait_for(self._peers.fetch_resource(peer, path, body), _FETCH_TIMEOUT_SECONDS) or b""
+        return await self._peers.fetch_resource(peer, path, _FETCH_LIMITS, body) or b""
 
     async def _verify_reports(self, reports: Sequence[Signed]) -> list[VerifiedReport]:
         known = list(map(self.pool.find_report, reports))
@@ -281,7 +283,7 @@ class Evaluations:
         except IntegrityError as error:
             logger.info("the evaluation of %s is not signed: %s", statement.proposer, error)
             return Verdict.REFUTED
-        except (*RETRYABLE_ERRORS, TimeoutError):
+        except RETRYABLE_ERRORS:
             return Verdict.UNKNOWN
         is_equal = statement == self._describe_value(value, statement.proposer)
         return Verdict.CONFIRMED if is_equal else Verdict.REFUTED

@@ -6,7 +6,7 @@ Reports are only in memory; losing some leaves fewer to combine.
 import itertools
 import secrets
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -33,7 +33,7 @@ class VerifiedReport(NamedTuple):
 
 
 class ReportCursor(msgspec.Struct, frozen=True):
-    pool_id: str = ""
+    pool_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
     index: int = 0
 
 

@@ -1,24 +1,25 @@
 """Calls from this replica to the others. Health is only a hint for saving work; nothing is safe because of it.
 
 Invariant: a request for a peer is sent only to a server whose certificate the current roster lists for that peer, and
-is served only by a replica of the same chain and epoch. A transfer ends on lack of progress, never on its duration.
+is served only by a replica of the same chain and epoch. Every call has a size limit and a deadline.
 """
 
 import asyncio
 import contextlib
 import functools
 import logging
+import random
 import ssl
 import statistics
-import sys
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
+from typing import NamedTuple, TypeVar
 from urllib.parse import urlencode
 
-import msgspec
+from msgspec.structs import replace
 
+from volary.client.responses import decode_json
 from volary.client.transport import Request, StallError, Transport
 from volary.concurrency import REQUEST_STAGGER_SECONDS, Batcher, cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
@@ -31,7 +32,19 @@ from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.membership import Membership
+from volary.store.peers.limits import (
+    BLOB_LIMITS,
+    DOCUMENT_LIMITS,
+    MAX_BYTES_PER_PEER,
+    MESSAGE_LIMITS,
+    MIN_CALL_BYTES,
+    CallLimits,
+    DeadlineError,
+    find_first_result,
+)
 from volary.store.peers.rate_meter import RateMeter
+
+T = TypeVar("T")
 
 HEARTBEAT_INTERVAL = 0.4
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
@@ -42,6 +55,10 @@ LARGE_PUSH_CONCURRENCY = 12
 
 _HEARTBEAT_SAMPLE_COUNT = 5
 _HEARTBEAT_TIMEOUT_SECONDS = 1.5
+_HEARTBEAT_LIMITS = CallLimits(MESSAGE_LIMITS.max_size, _HEARTBEAT_TIMEOUT_SECONDS)
+_PUSH_LIMITS = CallLimits(0, 300.0)
+_SUPERVISOR_LIMITS = CallLimits(2**16, 20.0)
+"""A reply's `error` enters this replica's health, which must stay within `_HEARTBEAT_LIMITS`."""
 _FETCH_STALL_SECONDS = 3.0
 _PUSH_STALL_SECONDS = 5.0
 _SUPERVISOR_STALL_SECONDS = 10.0
@@ -72,6 +89,8 @@ class Peers:
         self._bodies: dict[tuple[BlobKind, str], bytes] = {}
         """Of the requests with one blob, which the pushes to all peers share."""
         self._stall_counts: Counter[str] = Counter()
+        self._received_sizes: Counter[str] = Counter()
+        """By URL: the bytes that unfinished calls hold."""
         self._health: dict[str, ReplicaHealth] = {}
         self._durations: dict[str, deque[float]] = defaultdict(
             lambda: deque([0.0] * _HEARTBEAT_SAMPLE_COUNT, _HEARTBEAT_SAMPLE_COUNT)
@@ -108,6 +127,7 @@ class Peers:
         url: str,
         path: str,
         body: bytes | None,
+        limits: CallLimits,
         stall_timeout: float,
         fingerprints: Collection[str],
         epoch: int = 0,
@@ -119,34 +139,70 @@ class Peers:
         query = urlencode({"chain_id": self._chain_id, "epoch": max(epoch, self._membership.roster.epoch_number)})
         target = f"{path}{'&' if '?' in path else '?'}{query}"
         method = "GET" if body is None else "POST"
-        request = Request(method, target, body, max_size=sys.maxsize, server_fingerprints=fingerprints)
+        request = Request(method, target, body, max_size=limits.max_size, server_fingerprints=fingerprints)
         self.sent_bytes.add_amount(len(body or b""))
         try:
-            return await self._transport.send_request(url, request, stall_timeout)
+            with self._track_received_bytes(url) as request.reserve_bytes:
+                async with asyncio.timeout(limits.timeout):
+                    return await self._transport.send_request(url, request, stall_timeout)
+        except TimeoutError as error:
+            raise DeadlineError(f"{url}{path}: no complete response within {limits.timeout:g} s") from error
         except (RefusalError, UnavailableError, IntegrityError, ValueError) as error:
             if isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND:
                 return None
             error_type = StallError if isinstance(error, StallError) else UnavailableError
             raise error_type(f"{url}{path}: {error}") from error
 
-    async def _call_peer(self, peer: str, path: str, body: bytes | None, stall_timeout: float) -> bytes | None:
+    @contextlib.contextmanager
+    def _track_received_bytes(self, url: str) -> Iterator[Callable[[int], None]]:
+        """Yield a function that reserves bytes of the budget of `url` until the block ends."""
+        total_size = 0
+
+        def reserve_bytes(size: int) -> None:
+            nonlocal total_size
+            if self._received_sizes[url] + size > MAX_BYTES_PER_PEER:
+                raise IntegrityError(f"the unfinished responses exceed {MAX_BYTES_PER_PEER} bytes")
+            self._received_sizes[url] += size
+            total_size += size
+
+        try:
+            reserve_bytes(MIN_CALL_BYTES)
+            yield reserve_bytes
+        finally:
+            self._received_sizes[url] -= total_size
+            if not self._received_sizes[url]:
+                del self._received_sizes[url]
+
+    async def _call_peer(
+        self, peer: str, path: str, body: bytes | None, limits: CallLimits, stall_timeout: float
+    ) -> bytes | None:
         url = self._get_url(peer)
-        return await self._request(url, path, body, stall_timeout, self._membership.replicas[peer].fingerprints)
+        return await self._request(url, path, body, limits, stall_timeout, self._membership.replicas[peer].fingerprints)
 
-    async def fetch_resource(self, peer: str, path: str, body: bytes | None = None) -> bytes | None:
-        return await self._call_peer(peer, path, body, _FETCH_STALL_SECONDS)
+    async def fetch_resource(self, peer: str, path: str, limits: CallLimits, body: bytes | None = None) -> bytes | None:
+        return await self._call_peer(peer, path, body, limits, _FETCH_STALL_SECONDS)
 
-    async def fetch_from_any(self, path: str) -> bytes | None:
-        for peer in self.list_reachable_peers():
-            with contextlib.suppress(UnavailableError):
-                if (data := await self.fetch_resource(peer, path)) is not None:
-                    return data
-        return None
+    async def fetch_from_any(
+        self, path: str, verify_body: Callable[[bytes], Coroutine[object, object, T | None]]
+    ) -> T | None:
+        """Return the first result of `verify_body` that is neither None nor an IntegrityError."""
+
+        async def ask_peer(peer: str) -> T | None:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                if body := await self.fetch_resource(peer, path, BLOB_LIMITS):
+                    return await verify_body(body)
+            return None
+
+        peers = self.list_reachable_peers()
+        return await find_first_result(ask_peer, random.sample(peers, len(peers)))
 
     async def call_supervisor(self, peer: str, body: bytes) -> bytes:
         """Raise RefusalError if the roster of `peer` does not list this replica's certificate."""
         try:
-            return await self._call_peer(peer, "/v1/peer/supervisor", body, _SUPERVISOR_STALL_SECONDS) or b""
+            return (
+                await self._call_peer(peer, "/v1/peer/supervisor", body, _SUPERVISOR_LIMITS, _SUPERVISOR_STALL_SECONDS)
+                or b""
+            )
         except UnavailableError as error:
             if isinstance(cause := error.__cause__, RefusalError) and cause.reason is Reason.NOT_A_MEMBER:
                 raise cause from None
@@ -203,7 +259,7 @@ class Peers:
         stall_timeout = _PUSH_STALL_SECONDS + sum(len(blob.data) for blob in blobs) / _MIN_DISK_BYTES_PER_SECOND
 
         async def post_body(path: str, body: bytes) -> bool:
-            return await self._call_peer(peer, f"/v1/peer/{path}", body, stall_timeout) is not None
+            return await self._call_peer(peer, f"/v1/peer/{path}", body, _PUSH_LIMITS, stall_timeout) is not None
 
         # The peer's own step or an earlier attempt may have stored a large part of a version.
         unconfirmed_blobs = [
@@ -227,29 +283,31 @@ class Peers:
         query = urlencode({"url": (member and member.url) or ""})
         start_time = time.monotonic()
         try:
-            async with asyncio.timeout(_HEARTBEAT_TIMEOUT_SECONDS):
-                body = await self._call_peer(peer, f"/v1/peer/health?{query}", None, _FETCH_STALL_SECONDS)
-            health = msgspec.json.decode(body or b"", type=ReplicaHealth)
-        except (UnavailableError, TimeoutError, msgspec.DecodeError) as error:
+            body = await self._call_peer(
+                peer, f"/v1/peer/health?{query}", None, _HEARTBEAT_LIMITS, _FETCH_STALL_SECONDS
+            )
+            health = decode_json(body or b"", ReplicaHealth)
+        except (UnavailableError, IntegrityError) as error:
             previous = self._health.get(peer)
             if previous is None or previous.state != "unreachable":
-                logger.info("replica is unreachable", extra={"peer": peer, "error": str(error) or "timeout"})
+                logger.info("replica is unreachable", extra={"peer": peer, "error": str(error)})
             # A replica whose own link is slow needs the peers' last measurements to find that out.
             last_seconds = previous.heartbeat_seconds if previous else {}
             self._health[peer] = ReplicaHealth(peer, url, "unreachable", heartbeat_seconds=last_seconds)
             self._durations[peer].append(_HEARTBEAT_TIMEOUT_SECONDS)
         else:
-            self._health[peer] = health
+            other_ids = health.heartbeat_seconds.keys() & self._membership.replicas.keys() - {peer}
+            seconds = {member_id: health.heartbeat_seconds[member_id] for member_id in other_ids}
+            self._health[peer] = replace(health, member_id=peer, url=url, heartbeat_seconds=seconds)
             self._durations[peer].append(time.monotonic() - start_time)
 
     async def has_serving_announcer(self) -> bool:
         """Return whether an unlisted replica has a quorum. One without may only be left over from before a restore."""
         announced_urls = self._membership.announced_urls
         for member_id, url in list(announced_urls.items()):
-            with contextlib.suppress(UnavailableError, IntegrityError, TimeoutError, msgspec.DecodeError):
-                async with asyncio.timeout(_HEARTBEAT_TIMEOUT_SECONDS):
-                    body = await self._request(url, "/v1/peer/health", None, _FETCH_STALL_SECONDS, ())
-                if msgspec.json.decode(body or b"", type=ReplicaHealth).state not in ("starting", "no_quorum"):
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                body = await self._request(url, "/v1/peer/health", None, _HEARTBEAT_LIMITS, _FETCH_STALL_SECONDS, ())
+                if decode_json(body or b"", ReplicaHealth).state not in ("starting", "no_quorum"):
                     return True
             announced_urls.pop(member_id, None)  # Its next heartbeat announces it again.
         return False
@@ -266,7 +324,9 @@ class Peers:
 
         async def ask_replica(url: str) -> None:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                data = await self._request(url, "/v1/peer/roster", None, _FETCH_STALL_SECONDS, ()) or b""
+                data = (
+                    await self._request(url, "/v1/peer/roster", None, DOCUMENT_LIMITS, _FETCH_STALL_SECONDS, ()) or b""
+                )
                 signed, own_data = decode_object(data, Signed), membership.data
                 roster, _ = verifier.verify(signed, Roster, Role.ADMIN)
                 is_later_epoch = roster.epoch_number > membership.roster.epoch_number
@@ -286,6 +346,6 @@ class Peers:
 
     async def _fetch_roster(self, url: str, epoch: int, roster_hash: str) -> bytes:
         path = f"/v1/peer/blobs/{BlobKind.CHAIN}/{roster_hash}"
-        data = await self._request(url, path, None, _FETCH_STALL_SECONDS, (), epoch) or b""
+        data = await self._request(url, path, None, DOCUMENT_LIMITS, _FETCH_STALL_SECONDS, (), epoch) or b""
         verify_blob(BlobKind.CHAIN, roster_hash, data)
         return data

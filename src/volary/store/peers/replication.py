@@ -7,6 +7,7 @@ import functools
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Annotated
 
 import msgspec
 
@@ -18,6 +19,7 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError, Unavail
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.ledger.membership import Membership
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import BATCH_LIMITS, BLOB_LIMITS, MESSAGE_LIMITS, DeadlineError, find_first_result
 from volary.store.shards.nodes import StorageNodes
 
 MAX_SEARCH_COUNT = 8192
@@ -27,9 +29,13 @@ _TARGET_REQUEST_SECONDS = 1.0
 """Sets the size of a batch, so that a slow peer receives small ones."""
 _SINGLE_FETCH_COUNT = 32
 """Blobs that are requested singly, after which batches are tried again if any of them has arrived."""
+_BATCH_PENALTY_SECONDS = 300.0
+"""A peer that has held a batch until its deadline receives no other for this long."""
 _MAX_APPEND_BYTES = 8 * 2**20
 _CACHED_DELTA_COUNT = 4
 """Every bank asks for the newest deltas."""
+
+_Batch = Annotated[list[bytes | None], msgspec.Meta(max_length=_MAX_NAMES_PER_REQUEST)]
 
 
 class SearchResult(msgspec.Struct, frozen=True):
@@ -84,6 +90,7 @@ class ReplicatedBlobs:
         )
         self._reads: dict[tuple[BlobKind, str], asyncio.Task[bytes]] = {}
         self._cached_deltas: dict[str, bytes] = {}
+        self._penalty_end_times: dict[str, float] = {}
 
     async def close(self) -> None:
         await cancel_tasks(self._reads.values())
@@ -185,17 +192,24 @@ class ReplicatedBlobs:
 
     async def _fetch_batches(self, peer: str, kind: BlobKind, names: list[str]) -> None:
         """Take names from the end of `names`, which the peers share, until none remains or `peer` fails."""
+        if time.monotonic() < self._penalty_end_times.get(peer, 0.0):
+            return
         batch_size = 1
         while batch := names[-batch_size:]:
             del names[-batch_size:]
             start_time = time.monotonic()
             try:
-                body = await self._peers.fetch_resource(peer, f"/v1/peer/reads/{kind}", encode_object(batch))
-                received = list(zip(batch, decode_object(body or b"", list[bytes | None]), strict=False))
+                body = await self._peers.fetch_resource(
+                    peer, f"/v1/peer/reads/{kind}", BATCH_LIMITS, encode_object(batch)
+                )
+                contents: list[bytes | None] = decode_object(body or b"", _Batch)
+                received = list(zip(batch, contents, strict=False))
                 blobs = [Blob(kind, name, memoryview(data)) for name, data in received if data is not None]
                 for blob in blobs:
                     self.verify_peer_blob(blob)
-            except (UnavailableError, IntegrityError):
+            except (UnavailableError, IntegrityError) as error:
+                if isinstance(error, DeadlineError):
+                    self._penalty_end_times[peer] = time.monotonic() + _BATCH_PENALTY_SECONDS
                 names += batch
                 return
             names += batch[len(received) :]
@@ -236,14 +250,20 @@ class ReplicatedBlobs:
             return envelope
         peers = self._peers.list_reachable_peers()
         missing_count = 1
-        for peer in random.sample(peers, len(peers)):
+
+        async def ask_peer(peer: str) -> bytes | None:
+            nonlocal missing_count
             with contextlib.suppress(UnavailableError, IntegrityError):
-                data = await self._peers.fetch_resource(peer, f"/v1/peer/blobs/{kind}/{name}")
+                data = await self._peers.fetch_resource(peer, f"/v1/peer/blobs/{kind}/{name}", BLOB_LIMITS)
                 if data is not None:
                     with contextlib.suppress(SignatureError):  # A forged update counts as a missing one.
                         self.verify_peer_blob(Blob(kind, name, memoryview(data)))
                         return data
                 missing_count += 1
+            return None
+
+        if (data := await find_first_result(ask_peer, random.sample(peers, len(peers)))) is not None:
+            return data
         if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name)) is not None:
             return envelope
         is_destroyed = missing_count > len(self._peers.list_peers())
@@ -297,7 +317,8 @@ class ReplicatedBlobs:
             for start in range(0, len(update_ids), MAX_SEARCH_COUNT):
                 request = encode_object(update_ids[start : start + MAX_SEARCH_COUNT])
                 try:
-                    if (body := await self._peers.fetch_resource(peer, "/v1/peer/searches", request)) is None:
+                    body = await self._peers.fetch_resource(peer, "/v1/peer/searches", MESSAGE_LIMITS, request)
+                    if body is None:
                         return SearchResult(is_supported=False)
                     part = decode_object(body, SearchResult)
                 except (UnavailableError, IntegrityError):
@@ -324,11 +345,15 @@ class ReplicatedBlobs:
 
     async def fetch_assembled_update(self, update_id: str) -> bool:
         """Have a peer assemble the update from the storage nodes, and store it. Return whether one did."""
-        peers = self.list_assembling_peers()
-        for peer in random.sample(peers, len(peers)):
+
+        async def ask_peer(peer: str) -> Blob | None:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                if data := await self._peers.fetch_resource(peer, f"/v1/peer/assemblies/{update_id}"):
+                if data := await self._peers.fetch_resource(peer, f"/v1/peer/assemblies/{update_id}", BLOB_LIMITS):
                     self.verify_peer_blob(blob := Blob(BlobKind.UPDATE, update_id, memoryview(data)))
-                    await self.store_locally(blob)
-                    return True
-        return False
+                    return blob
+            return None
+
+        peers = self.list_assembling_peers()
+        if (blob := await find_first_result(ask_peer, random.sample(peers, len(peers)))) is not None:
+            await self.store_locally(blob)
+        return blob is not None

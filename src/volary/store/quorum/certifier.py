@@ -20,7 +20,10 @@ from volary.protocol.roster import Signature, Signed
 from volary.protocol.statements import ModelStatement
 from volary.retry import Backoff, retry_operation
 from volary.store.ledger.membership import Membership
+from volary.store.ledger.transactions import Ledger
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import MESSAGE_LIMITS
+from volary.store.quorum.confirmation import describe_state
 from volary.store.quorum.verdicts import MAX_BATCH_SIZE, STATEMENTS_PATH, Answers, Statement, Verdict
 
 T = TypeVar("T")
@@ -32,6 +35,8 @@ MODEL_TIMEOUT_SECONDS = 60.0
 
 _REQUEST_CONCURRENCY = 2
 """Per signer and type of statement."""
+_MAX_QUEUED_COUNT = 8 * MAX_BATCH_SIZE
+"""Likewise. A statement stays queued for a slow signer after the others have completed its quorum."""
 _MAX_RETRY_DELAY_SECONDS = 0.2
 _REFUTATION_TIMEOUT_SECONDS = 1.5
 _CACHED_CERTIFICATE_COUNT = 64
@@ -82,6 +87,14 @@ class Certifier:
     ) -> Signed:
         """Return `statement` with the signatures of `quorum`, by default the roster's, or raise UnavailableError."""
         return await self._collect_signatures(statement, quorum or self._membership.quorum, timeout)
+
+    async def certify_state(self, ledger: Ledger, nonce: str) -> Signed:
+        """Certify the ledger's current state. Each signer reads it through its own etcd member."""
+
+        async def certify_current_state() -> Signed:
+            return await self.certify(describe_state(await ledger.refresh(barrier=False), nonce))
+
+        return await retry_if_refuted(certify_current_state)
 
     async def certify_once(self, statement: Statement, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> Signed:
         """Like `certify`, for a statement that stays true. Callers share the work, which outlives a cancelled one."""
@@ -155,6 +168,8 @@ class Certifier:
                 max_batch_size=MAX_BATCH_SIZE,
                 stagger_seconds=REQUEST_STAGGER_SECONDS,
             )
+        if self._queues[key].queued_size >= _MAX_QUEUED_COUNT:
+            return asyncio.create_task(asyncio.sleep(0, Verdict.UNKNOWN))
         return self._queues[key].enqueue(body)
 
     async def _send_batch(self, member_id: str, bodies: list[bytes]) -> list[Signature | Verdict]:
@@ -162,7 +177,9 @@ class Certifier:
             if member_id == self._member_id:
                 response = await self._answer_locally(bodies)
             else:
-                data = await self._peers.fetch_resource(member_id, STATEMENTS_PATH, encode_object(bodies))
+                data = await self._peers.fetch_resource(
+                    member_id, STATEMENTS_PATH, MESSAGE_LIMITS, encode_object(bodies)
+                )
                 response = decode_object(data or b"", Answers)
         except (*RETRYABLE_ERRORS, IntegrityError) as error:
             # With exactly a majority left, no other signer can replace one that is only late.

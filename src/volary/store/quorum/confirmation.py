@@ -192,7 +192,7 @@ class Confirmations:
         return _to_verdict(head.outcome_root == self.outcome_trees.get_tree(head.version).root)
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement, entry: InboxEntry | None) -> Verdict:
-        """The update's ID covers `sequence` and `base_version`, which the chain's index does not hold."""
+        """No record holds `sequence`. Only the trainer reads it, and compares it with its own header."""
         update_id = acknowledgement.update_id
         if entry := entry or self.ledger.view.pending.get(update_id):
             fields = entry.update.trainer, entry.sequence, entry.update.base_version
@@ -200,7 +200,15 @@ class Confirmations:
                 return Verdict.REFUTED
             return Verdict.CONFIRMED if self.is_stored(update_id) else Verdict.PENDING
         outcome = await self._find_verified_outcome(update_id, acknowledgement.base_version)
-        return Verdict.PENDING if outcome is None else _to_verdict(outcome.trainer == acknowledgement.trainer)
+        if outcome is None:
+            return Verdict.PENDING
+        if outcome.version is None or outcome.trainer != acknowledgement.trainer:
+            return Verdict.PENDING if outcome.state is UpdateState.PENDING else Verdict.REFUTED
+        try:
+            base_version = await self.chain.read_base_version(outcome.version, update_id)
+        except UnavailableError:
+            return Verdict.PENDING
+        return _to_verdict(base_version == acknowledgement.base_version)
 
     async def _check_outcome(self, outcome: Outcome, min_version: int) -> Verdict:
         if (own := await self._find_verified_outcome(outcome.update_id, min_version)) is None:

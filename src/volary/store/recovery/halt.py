@@ -152,8 +152,11 @@ class WitnessChecker:
             yield from self._chain.get_manifests(version, version)
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        """`base_version` only shortens a successful search: a signer of release 0.8.0 may not have checked it."""
         update_id, base_version = acknowledgement.update_id, acknowledgement.base_version
-        if (await self._outcomes.find_outcome(update_id, base_version + 1)).state is UpdateState.UNKNOWN:
-            await self._chain.verify_entries(base_version + 1, update_id)
-            if await self._ledger.halt_store(base_version):
-                logger.critical("a client holds proof of a lost update", extra={"update_id": update_id})
+        for min_version in (base_version + 1, 0):
+            if (await self._outcomes.find_outcome(update_id, min_version)).state is not UpdateState.UNKNOWN:
+                return
+        await self._chain.verify_entries(0, update_id)
+        if await self._ledger.halt_store(base_version):
+            logger.critical("a client holds proof of a lost update", extra={"update_id": update_id})

@@ -15,7 +15,13 @@ from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.calls import Peers
 from volary.store.peers.replication import ReplicatedBlobs
-from volary.store.retention.copies import CopyStatus, check_copy_count, create_copy_status, fetch_copy_statuses
+from volary.store.retention.copies import (
+    CopyStatus,
+    check_copy_count,
+    create_copy_status,
+    fetch_copy_statuses,
+    select_last_pinning_head,
+)
 from volary.store.retention.deletion import ArchiveCollector, SpaceShortage
 from volary.store.retention.expiry import ExpiryBoundary
 from volary.store.retention.local_versions import LocalVersions
@@ -117,14 +123,13 @@ class Archive:
 
     async def check_replicated(self, version: int) -> int | None:
         """Raise unless enough replicas keep `version` at the ledger's view on return. Return the highest head at which
-        they all do, or None if pins retain it."""
+        enough do, or None if pins retain it."""
         statuses = [await self.read_copy_status(version)]
         plan = self.get_plan()
         statuses += await fetch_copy_statuses(self._peers, version, self._chain.get_hash(version) or "")
         await self._ledger.refresh(barrier=False)
-        check_copy_count(version, statuses, 1 + len(self._peers.list_peers()))
-        heads = [status.last_pinning_head for status in statuses if status.is_intact or status.is_behind]
-        last_head = min((head for head in heads if head is not None), default=None)
+        check_copy_count(version, statuses, replica_count := 1 + len(self._peers.list_peers()))
+        last_head = select_last_pinning_head(statuses, replica_count)
         current_plan = self.get_plan()
         if set(plan.pins) - set(current_plan.pins) or (last_head is not None and current_plan.head_version > last_head):
             raise UnavailableError(f"the retained versions changed while the copies of version {version} were counted")

@@ -2,13 +2,16 @@
 
 import contextlib
 import dataclasses
+import math
 from collections.abc import Sequence
 
 import msgspec
 
+from volary.client.responses import decode_json
 from volary.concurrency import map_concurrently
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import MESSAGE_LIMITS
 from volary.store.retention.plan import RetentionPlan
 
 
@@ -35,12 +38,23 @@ async def fetch_copy_statuses(peers: Peers, version: int, manifest_hash: str) ->
     """Return the status at each peer that answers."""
 
     async def fetch_status(peer: str) -> CopyStatus | None:
-        with contextlib.suppress(UnavailableError):
-            if body := await peers.fetch_resource(peer, f"/v1/peer/retention/{manifest_hash}/{version}"):
-                return msgspec.json.decode(body, type=CopyStatus)
+        with contextlib.suppress(UnavailableError, IntegrityError):
+            if body := await peers.fetch_resource(
+                peer, f"/v1/peer/retention/{manifest_hash}/{version}", MESSAGE_LIMITS
+            ):
+                return decode_json(body, CopyStatus)
         return None
 
     return list(filter(None, await map_concurrently(fetch_status, peers.list_reachable_peers())))
+
+
+def select_last_pinning_head(statuses: Sequence[CopyStatus], replica_count: int) -> int | None:
+    """Return the highest head at which `check_copy_count`, which has passed, still holds. None: at every head."""
+    intact_statuses = [status for status in statuses if status.is_intact]
+    has_majority = len(intact_statuses) > replica_count // 2
+    heads = [status.last_pinning_head for status in (intact_statuses if has_majority else statuses)]
+    heads.sort(key=lambda head: math.inf if head is None else head, reverse=True)
+    return heads[replica_count // 2 if has_majority else -1]
 
 
 def check_copy_count(version: int, statuses: Sequence[CopyStatus], replica_count: int) -> None:

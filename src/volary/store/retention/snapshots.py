@@ -8,9 +8,9 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
+from volary.client.responses import decode_json
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta
@@ -23,6 +23,7 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError, Unavail
 from volary.store.blobs.directory import Blob
 from volary.store.chain.index import ChainIndex
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import MESSAGE_LIMITS
 from volary.store.peers.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.retention.plan import RetentionPlan
 
@@ -183,7 +184,8 @@ class Snapshots:
         if health.state == "ready" and health.inventory is not None and (health.head_version or 0) >= version:
             return True
         with contextlib.suppress(UnavailableError):
-            return await self._peers.fetch_resource(peer, f"{self._get_peer_path(version)}?is_intact=true") is not None
+            path = f"{self._get_peer_path(version)}?is_intact=true"
+            return await self._peers.fetch_resource(peer, path, MESSAGE_LIMITS) is not None
         return False
 
     async def can_rely_on_peers(self, version: int, has_local_copy: bool) -> bool:
@@ -194,7 +196,7 @@ class Snapshots:
         async def can_rebuild(peer: str) -> bool:
             if self._peers.get_health(peer).state == "ready":
                 with contextlib.suppress(UnavailableError):
-                    return await self._peers.fetch_resource(peer, path) is not None
+                    return await self._peers.fetch_resource(peer, path, MESSAGE_LIMITS) is not None
             return False
 
         holder_count = sum(await map_concurrently(can_rebuild, self._peers.list_reachable_peers()))
@@ -220,14 +222,11 @@ class Snapshots:
         """Return the description of the snapshot at exactly `version`, from this replica or any other."""
         if version in self.by_version:
             return self.by_version[version]
-        snapshots = await self._fetch_descriptions(self._get_peer_path(version))
-        return await self._select_credible([snapshot for snapshot in snapshots if snapshot.version == version])
+        return await self._select_credible(await self._fetch_descriptions(version))
 
     async def find_peer_snapshot(self, max_version: int) -> Snapshot | None:
         """Return the newest intact snapshot up to `max_version` at any peer, whatever that peer's settings."""
-
-        snapshots = await self._fetch_descriptions(f"{self._get_peer_path(max_version)}?is_newest=true")
-        return await self._select_credible([snapshot for snapshot in snapshots if snapshot.version <= max_version])
+        return await self._select_credible(await self._fetch_descriptions(max_version, is_newest=True))
 
     async def _select_credible(self, snapshots: list[Snapshot]) -> Snapshot | None:
         """Return the newest one that no other replica refutes."""
@@ -236,20 +235,29 @@ class Snapshots:
                 return snapshot
         return None
 
-    async def _fetch_descriptions(self, path: str) -> list[Snapshot]:
+    def _has_valid_shape(self, snapshot: Snapshot, versions: range) -> bool:
+        has_all_chunks = len(snapshot.chunk_hashes) == -(-self._layout.size // CHUNK_VALUE_COUNT)
+        return has_all_chunks and snapshot.version in versions and self._chain.get_hash(snapshot.version) is not None
+
+    async def _fetch_descriptions(self, version: int, is_newest: bool = False) -> list[Snapshot]:
+        """Return each peer's snapshot at `version`, or with `is_newest` its newest intact one up to `version`."""
+        path = self._get_peer_path(version) + ("?is_newest=true" if is_newest else "")
+        versions = range(0 if is_newest else version, version + 1)
+
         async def fetch_description(peer: str) -> Snapshot | None:
-            with contextlib.suppress(UnavailableError, msgspec.DecodeError):
-                if body := await self._peers.fetch_resource(peer, path):
-                    return msgspec.json.decode(body, type=Snapshot)
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                if body := await self._peers.fetch_resource(peer, path, MESSAGE_LIMITS):
+                    return decode_json(body, Snapshot)
             return None
 
-        return list(filter(None, await map_concurrently(fetch_description, self._peers.list_reachable_peers())))
+        snapshots = filter(None, await map_concurrently(fetch_description, self._peers.list_reachable_peers()))
+        return [snapshot for snapshot in snapshots if self._has_valid_shape(snapshot, versions)]
 
     async def replace_outvoted_snapshots(self) -> None:
         """Each snapshot derives from the previous one, so a wrong one would make all later ones wrong."""
         self._confirmed_snapshots.intersection_update(self.by_version.values())
         for own in sorted(set(self.by_version.values()) - self._confirmed_snapshots, key=lambda item: -item.version):
-            votes = Counter([own, *await self._fetch_descriptions(self._get_peer_path(own.version))])
+            votes = Counter([own, *await self._fetch_descriptions(own.version)])
             [(snapshot, vote_count)] = votes.most_common(1)
             if 2 * vote_count <= 1 + len(self._peers.list_peers()):
                 continue

@@ -9,7 +9,7 @@ Invariant: decoding returns exactly the bytes that the chain's hashes name, or r
 import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -28,6 +28,7 @@ _MAX_PART_BYTES = 2**30
 """After decompression."""
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(6, window_log=23)
 """The window spans several records, so a row of the rule's state that a version leaves unchanged costs nothing."""
+_Items = Annotated[list[memoryview], msgspec.Meta(max_length=2**16)]
 _OUTCOME_FIELDS = ("merged", "rejected")
 _ID_BYTES = 32
 _FLOAT_COLUMN_CODE = 1
@@ -106,7 +107,7 @@ def decompress_items(part: bytes) -> list[memoryview]:
     try:
         if not 0 < (size := zstandard.frame_content_size(part)) <= _MAX_PART_BYTES:
             raise IntegrityError(f"a part of a segment has {size} bytes, the limit is {_MAX_PART_BYTES}")
-        return decode_object(zstandard.decompress(part), list[memoryview])
+        return decode_object(zstandard.decompress(part), _Items)
     except zstandard.ZstdError as error:
         raise IntegrityError(f"a part of a segment is malformed: {error}") from error
 

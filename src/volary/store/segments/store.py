@@ -7,7 +7,6 @@ answered only from this replica's own index, since no hash proves it.
 import asyncio
 import bisect
 import contextlib
-import random
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import TypeAlias, TypeVar
@@ -19,6 +18,7 @@ from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.statements import CheckpointStatement
 from volary.store.ledger.membership import Membership
 from volary.store.peers.calls import Peers
+from volary.store.peers.limits import DOCUMENT_LIMITS, MESSAGE_LIMITS
 from volary.store.segments.catalog import Catalog, Segment, decode_catalog, derive_catalog, load_catalog, save_catalog
 from volary.store.segments.directory import ArchiveDirectory
 from volary.store.segments.encoding import (
@@ -85,7 +85,8 @@ class SegmentStore:
 
         async def fetch_from_peer(peer: str) -> None:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                body = await self._peers.fetch_resource(peer, f"/v1/peer/checkpoint/{self.catalog.last_version + 1}")
+                path = f"/v1/peer/checkpoint/{self.catalog.last_version + 1}"
+                body = await self._peers.fetch_resource(peer, path, DOCUMENT_LIMITS)
                 catalog = await asyncio.to_thread(decode_catalog, body or b"")
                 if catalog.last_version < head_version and self.is_certified(catalog, epoch):
                     await self.adopt_catalog(catalog)
@@ -116,11 +117,12 @@ class SegmentStore:
             cause = str(error)
         except UnavailableError as error:
             cause = str(error)
-        peers = self._peers.list_reachable_peers()
-        for peer in random.sample(peers, len(peers)):
-            with contextlib.suppress(UnavailableError, IntegrityError):
-                if body := await self._peers.fetch_resource(peer, f"/v1/peer/segments/{segment.file_name}/{index}"):
-                    return body, await self._decode_part(decode_part, body)
+
+        async def verify_part(body: bytes) -> tuple[bytes, T]:
+            return body, await self._decode_part(decode_part, body)
+
+        if result := await self._peers.fetch_from_any(f"/v1/peer/segments/{segment.file_name}/{index}", verify_part):
+            return result
         raise UnavailableError(f"no reachable replica can read versions {segment.first} to {segment.last}: {cause}")
 
     async def _decode_part(self, decode_part: Callable[[bytes], T], part: bytes) -> T:
@@ -197,7 +199,7 @@ class SegmentStore:
             return result
         for peer in self._peers.list_reachable_peers() if asks_peers else ():
             with contextlib.suppress(UnavailableError, IntegrityError):
-                body = await self._peers.fetch_resource(peer, f"/v1/peer/locations/{name}")
+                body = await self._peers.fetch_resource(peer, f"/v1/peer/locations/{name}", MESSAGE_LIMITS)
                 locations = decode_object(body or b"", list[tuple[Count, Count]])[:MAX_LOCATION_COUNT]
                 if (result := await self._inspect_locations(locations, inspect_version)) is not None:
                     return result

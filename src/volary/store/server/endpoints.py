@@ -1,5 +1,6 @@
 """Assembles a replica's HTTP application: each group of handlers receives the services that it uses."""
 
+import dataclasses
 from collections.abc import Mapping
 
 from aiohttp import web
@@ -13,17 +14,20 @@ from volary.store.api.certificates import CertificateApi
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.evaluations import EvaluationApi
 from volary.store.api.heads import HeadApi
+from volary.store.api.messages import BODY_TIMEOUT_SECONDS
 from volary.store.api.monitoring import MonitoringApi
 from volary.store.api.objects import ObjectApi
 from volary.store.api.peers import PeerApi
 from volary.store.api.registrations import RegistrationApi
-from volary.store.api.routes import RouteGroup
+from volary.store.api.request_limits import RequestLimits
+from volary.store.api.routes import SERVER_ROLES, Route, RouteGroup
 from volary.store.api.updates import UpdateApi
 from volary.store.api.verifications import VerificationApi
 from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.monitoring.metrics import Metrics
+from volary.store.peers.limits import BLOB_LIMITS, MAX_BYTES_PER_PEER, MIN_CALL_BYTES
 from volary.store.server.replica import Replica
 
 
@@ -47,10 +51,24 @@ def create_application(replica: Replica) -> web.Application:
         record_certificate=replica.contacts.record_certificate,
     )
     app = web.Application(middlewares=[access.handle_request])
+    limits = RequestLimits(
+        max_bytes_per_caller=MAX_BYTES_PER_PEER, min_request_bytes=MIN_CALL_BYTES, timeout=2 * BODY_TIMEOUT_SECONDS
+    )
     for group in _create_route_groups(replica, metrics):
-        app.add_routes(map(access.guard_route, group.list_routes()))
+        app.add_routes(access.guard_route(_limit_server_requests(route, limits)) for route in group.list_routes())
     add_dashboard_routes(app, replica.status_reporter, access.get_identity)
     return app
+
+
+def _limit_server_requests(route: Route, limits: RequestLimits) -> Route:
+    """Replicas and storage nodes have many connections, which are not metered."""
+
+    async def handle_request(request: web.Request, caller: Identity) -> web.StreamResponse:
+        if caller.role in SERVER_ROLES:
+            return await limits.handle_request(route.handler, BLOB_LIMITS.max_size, request, caller)
+        return await route.handler(request, caller)
+
+    return dataclasses.replace(route, handler=handle_request)
 
 
 def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]:
@@ -107,6 +125,8 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         ),
         CertificateApi(ledger=replica.ledger, certifier=replica.certifier, confirmations=replica.confirmations),
         AdministrationApi(
+            member_id=replica.member_id,
+            certifier=replica.certifier,
             ledger=replica.ledger,
             readmissions=Readmissions(replica.ledger, replica.committer, replica.verifier),
             roster_changes=replica.roster_changes,

@@ -244,7 +244,7 @@ class Replica:
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
 
     def _create_monitoring(self) -> None:
-        self.contacts = Contacts(self.peers)
+        self.contacts = Contacts(self.peers, self.membership)
         self.contacts.record_certificate(self.member_id, load_certificate(self.config.credentials.certificate))
         self.activity = ActivityTracker(self.membership, self.ledger, self.publisher.commit_times, self.contacts)
         authority = load_certificate(self.config.credentials.authority_certificate)

@@ -1,0 +1,104 @@
+"""One storage node mutates each field of each answer to the replicas and the other nodes."""
+
+import contextlib
+import itertools
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.mutations import ENDLESS, LyingServer, list_mutations
+from tests.support.storage import ShardedCluster
+from volary.protocol import storage as messages
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import UnavailableError
+from volary.store.shards.inventories import _Follower
+from volary.store.shards.rounds import Rounds
+
+pytestmark = pytest.mark.integration
+
+SEED = 46017
+SOCKET_BUFFER_BYTES = 32 * 2**20
+PATHS = (messages.BUNDLES_PATH, messages.INVENTORY_PATH, messages.READS_PATH, messages.STEPS_PATH)
+
+
+@pytest.fixture
+async def store(tmp_path):
+    """`store.true_bodies` has node 0's longest answer at each path, while version 1 was committed and recomputed."""
+    true_bodies = {messages.COPIES_PATH: encode_object(True), messages.OUTPUTS_PATH: encode_object([b"output"])}
+
+    def create_recorder(path):
+        def record_body(body):
+            true_bodies[path] = max(true_bodies.get(path, b""), body, key=len)
+            return body
+
+        return record_body
+
+    with LyingServer() as liar:
+        async with ShardedCluster(tmp_path, 4) as cluster:
+            liar.url, liar.lies = cluster.storage_specs[0].url, {path: create_recorder(path) for path in PATHS}
+            await cluster.check_merged(update_ids := await cluster.submit_updates(cluster.trainer_ids[:3]))
+            storage, node_id = cluster.replicas[0].storage, cluster.get_node_id(0)
+            masks = [(update_ids[0], storage.holdings.full_mask)]
+            await storage.calls.read_bundles(node_id, masks)
+            true_bodies.setdefault(messages.BUNDLES_PATH, encode_object(True))
+            true_bodies.setdefault(
+                messages.STEPS_PATH, encode_object(messages.StepProgress(1, ["0" * 64], [b"output"]))
+            )
+            yield SimpleNamespace(cluster=cluster, liar=liar, storage=storage, masks=masks, true_bodies=true_bodies)
+            assert not any(task.done() for task in (*cluster._tasks.values(), *cluster._node_tasks.values()))
+
+
+async def test_mutated_answer_changes_no_result(store):
+    cluster, liar, storage, rng = store.cluster, store.liar, store.storage, random.Random(SEED)
+    node_id, [(update_id, mask)] = cluster.get_node_id(0), store.masks
+    expected_envelope = await wait_until(lambda: storage.fetch_envelope(update_id))
+
+    async def check_inventory():
+        with contextlib.suppress(UnavailableError):
+            await storage.inventories._poll_node(node_id, _Follower())
+        encode_object(cluster.replicas[0].status_reporter.get_status())
+
+    async def check_read():
+        with contextlib.suppress(UnavailableError):
+            await storage.calls.read_bundles(node_id, store.masks)
+        assert await wait_until(lambda: storage.fetch_envelope(update_id)) == expected_envelope
+
+    async def check_step_call():
+        """The worker's second call ends it. One node's votes decide no slice."""
+
+        async def provide_slices(*_):
+            rounds._inputs.append(b"input")
+            rounds._input_hashes.append(compute_hash(b"input"))
+
+        def answer_once(_):
+            rounds._failed_ids = {node_id}
+            return lie
+
+        rounds = Rounds(storage, [update_id], provide_slices, lambda: True)
+        rounds._failed_ids, lie = set(), liar.lies[messages.STEPS_PATH]
+        liar.lies[messages.STEPS_PATH] = lie if lie is ENDLESS else answer_once
+        await rounds._run_worker(node_id, storage.get_usual_mask(node_id) or mask)
+        assert not any(map(rounds._find_agreed_hash, range(mask.bit_count())))
+
+    async def check_outputs():
+        rounds = Rounds(storage, [update_id], None, lambda: True)
+        await rounds._fetch_outputs(node_id, [compute_hash(b"output")])
+        assert all(compute_hash(output) == name for name, output in rounds._outputs.items())
+
+    checks = {
+        messages.READS_PATH: check_read,
+        messages.STEPS_PATH: check_step_call,
+        messages.OUTPUTS_PATH: check_outputs,
+        messages.INVENTORY_PATH: check_inventory,
+    }
+    lies = {path: list_mutations(body, rng) for path, body in sorted(store.true_bodies.items())}
+    for path, check_result in checks.items():
+        for lie in (ENDLESS, *lies[path], store.true_bodies[path]):
+            liar.lies = {path: lie}
+            await check_result()
+    cycles = {path: itertools.cycle(bodies) for path, bodies in lies.items()}
+    liar.lies = {path: lambda _, bodies=bodies: next(bodies) for path, bodies in cycles.items()}
+    await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+    assert liar.max_streamed_size < messages.MAX_STEP_BYTES + SOCKET_BUFFER_BYTES
