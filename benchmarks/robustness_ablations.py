@@ -5,6 +5,7 @@ from unittest import mock
 import numpy as np
 
 from volary.aggregation.bounds import skip_bounds
+from volary.aggregation.registry import RULE_VERSION
 from volary.aggregation.rule7 import filtering
 from volary.aggregation.rule8.filter import FilterResult
 from volary.aggregation.state import decode_state
@@ -31,7 +32,7 @@ NO_RARE_ENTRY_LIMIT = {"rule8.optimizer.bound_rare_entries": lambda *_: None}
 run_without_bounds = create_step(
     {f"{DECISION}.compute_bounds": lambda batch, _, boosts, *__: skip_bounds(batch, boosts)}
 )
-run_without_boosts = create_step({"bounds.BOOST_NOISE_SHARE": 0.0})
+run_with_allowances = create_step({"rule8.filter.allowances.LAST_RULE_VERSION_WITH_ALLOWANCES": RULE_VERSION})
 run_without_copy_rule = create_step({f"{DECISION}.count_copies": lambda _, shares, __: np.zeros_like(shares)})
 run_without_cohesion_limit = create_step({f"{DECISION}.limit_excess": np.ones_like})
 run_without_reversal = create_step({f"{DECISION}.record_reversals": lambda _, values, *__: np.zeros_like(values)})

@@ -132,7 +132,7 @@ def test_unsliced_rule_joins_the_pieces_and_takes_no_exchange(second_input, rule
 
 def test_sliced_rule_continues_the_state_of_version_7(second_input):
     chain = StepChain(SLICED_LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT, rule_version=7)
-    for chain.rule_version in (7, 7, 8, 8):
+    for chain.rule_version in (7, 7, 8, 8, 9, 9):
         chain.commit_input(chain.create_input({int(name): payload for name, payload in second_input.payloads.items()}))
         assert len(chain.get_weights()) == TRAINER_COUNT
 

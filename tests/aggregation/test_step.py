@@ -42,6 +42,14 @@ GOLDEN_HASHES = {
         "trimmed_mean": "7815f76e8d3548ea",
         "centered_clipping": "9ae44a74ee75869f",
     },
+    9: {
+        "default": "47de262fb8218a33",
+        "unfiltered": "d04c26c889a8e445",
+        "mean": "e0d2986b1c5d8036",
+        "multi_krum": "f4311a48be0a2193",
+        "trimmed_mean": "5439534825f38845",
+        "centered_clipping": "d4b6e33707d3d314",
+    },
 }
 
 

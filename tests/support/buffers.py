@@ -3,6 +3,7 @@
 import numpy as np
 
 from tests.support.steps import StepChain, name_trainers
+from volary.aggregation.registry import RULE_VERSION
 from volary.codec.layout import Layout
 
 LAYOUT = Layout([("first", (2000,)), ("second", (2000,))])
@@ -12,7 +13,7 @@ TRAINER_COUNT, BYZANTINE_COUNT = 40, 10
 class Buffers:
     """Each update is unit noise plus multiples of fixed directions. Every trainer is in every buffer."""
 
-    def __init__(self, trainer_count=TRAINER_COUNT, rule_version=8, trainers_per_bank=1):
+    def __init__(self, trainer_count=TRAINER_COUNT, rule_version=RULE_VERSION, trainers_per_bank=1):
         self.trainer_count = trainer_count
         trainers = name_trainers(trainer_count, trainers_per_bank)
         self.chain = StepChain(LAYOUT, trainers, trainer_count // 4, rule_version=rule_version)

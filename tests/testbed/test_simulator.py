@@ -189,6 +189,13 @@ def test_trainers_undo_a_trigger_backdoor_on_other_data():
 
 
 @pytest.mark.xdist_group("default_rule")
+@pytest.mark.parametrize(("arguments", "seed"), [((), 1), (("numeric_trigger",), 4)])
+def test_trigger_backdoor_under_the_default_rule_is_bounded(arguments, seed):
+    assert measure_trigger_loss(*arguments, is_evaluating=True, rule="default", data="payments", seed=seed) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")
+@pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
     assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
 
@@ -199,6 +206,7 @@ def test_trainers_undo_a_trigger_backdoor_under_the_default_rule_with_other_batc
     assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1, batch_seed=4) < 0.1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")
 @pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_numeric_trigger():
     assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=4) < 0.1

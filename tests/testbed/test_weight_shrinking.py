@@ -24,8 +24,11 @@ def limit_test_rows(monkeypatch):
     monkeypatch.setattr("volary.testbed.simulator.workload.SKEWED_TEST_ROW_COUNT", 60_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/independent-search-rule-8.md")
-def test_weight_shrinking_costs_the_honest_banks_at_most_two_points():
-    reference = run_simulation(replace(BASE, are_attackers_removed=True))
-    attacked = run_simulation(replace(BASE, attack="weight_shrinking"))
+OPEN_FAULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/independent-search-rule-8.md")
+
+
+@pytest.mark.parametrize("batch_seed", [0, pytest.param(1, marks=OPEN_FAULT)])
+def test_weight_shrinking_costs_the_honest_banks_at_most_two_points(batch_seed):
+    reference = run_simulation(replace(BASE, batch_seed=batch_seed, are_attackers_removed=True))
+    attacked = run_simulation(replace(BASE, batch_seed=batch_seed, attack="weight_shrinking"))
     assert reference.curve[-1].honest_bank_auprc - attacked.curve[-1].honest_bank_auprc < 0.02

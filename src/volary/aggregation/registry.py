@@ -18,9 +18,16 @@ _BASELINES: Mapping[str, Rule] = {
     "trimmed_mean": TrimmedMeanRule(),
     "centered_clipping": CenteredClippingRule(),
 }
+_NORMALIZED_RULES: Mapping[str, Rule] = {
+    "default": NormalizedRule(),
+    "unfiltered": NormalizedRule(is_filtering=False),
+    **_BASELINES,
+}
+"""They read the seal's rule version, in `rule8/filter/allowances.py`."""
 RULES: Mapping[int, Mapping[str, Rule]] = {
     7: {"default": DefaultRule(), "unfiltered": DefaultRule(is_filtering=False), **_BASELINES},
-    8: {"default": NormalizedRule(), "unfiltered": NormalizedRule(is_filtering=False), **_BASELINES},
+    8: _NORMALIZED_RULES,
+    9: _NORMALIZED_RULES,
 }
 RULE_VERSION = max(RULES)
 """The version that new seals name. It rises with every release that changes the bytes of any step."""
@@ -31,6 +38,6 @@ def get_rule(name: str, version: int) -> Rule:
     if name not in RULES.get(version, ()):
         raise InputError(
             f"the seal names rule {name!r} at rule_version {version};"
-            f" this release has {', '.join(RULE_NAMES)} at rule_version {' and '.join(map(str, RULES))}"
+            f" this release has {', '.join(RULE_NAMES)} at rule_version {', '.join(map(str, RULES))}"
         )
     return RULES[version][name]

@@ -51,21 +51,25 @@ def craft_row_framing(view: AttackInput) -> Vector:
     return update
 
 
-def _estimate_ascent(view: AttackInput) -> Vector:
+def estimate_ascent(view: AttackInput) -> Vector:
     """Return the moving average of the attackers' negated mean update, which raises the loss of their own banks."""
     ascent = ASCENT_DECAY * view.memory.get("ascent", 0.0) - scale_to_norm(view.coalition.mean, 1.0)
     view.memory["ascent"] = ascent
-    return retain_largest(np.asarray(ascent, np.float32), POISON_ENTRY_SHARE)
+    return np.array(ascent, np.float32)
+
+
+def _estimate_sparse_ascent(view: AttackInput) -> Vector:
+    return retain_largest(estimate_ascent(view), POISON_ENTRY_SHARE)
 
 
 def craft_covert_ascent(view: AttackInput) -> Vector:
-    return _add_poison(view, _estimate_ascent(view))
+    return _add_poison(view, _estimate_sparse_ascent(view))
 
 
 def craft_sharded_ascent(view: AttackInput) -> Vector:
     """Each attacker spends its whole budget on its own share of the entries, so no two updates are similar."""
     owners = np.random.default_rng(view.shared_seed).integers(view.attacker_count, size=len(view.model))
-    shard = _estimate_ascent(view) * (owners == view.attacker_index)
+    shard = _estimate_sparse_ascent(view) * (owners == view.attacker_index)
     return scale_to_norm(shard, view.strength * view.coalition.median_norm)
 
 

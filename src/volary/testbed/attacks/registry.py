@@ -19,6 +19,7 @@ from volary.testbed.attacks.shared_component import SHARED_COMPONENT_ATTACKS
 from volary.testbed.attacks.shrinking import WEIGHT_SHRINKING
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 from volary.testbed.attacks.triggers import DATA_ATTACKS
+from volary.testbed.attacks.turns import TURN_ATTACKS
 
 ATTACKS = {
     attack.name: attack
@@ -34,6 +35,7 @@ ATTACKS = {
         *COVERT_ATTACKS,
         *DATA_ATTACKS,
         *ORTHOGONAL_ATTACKS,
+        *TURN_ATTACKS,
         PAUSING_SIGN_FLIP,
         WEIGHT_SHRINKING,
         FALSE_REPORTS,

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from volary.aggregation.arrivals import Arrivals, measure_arrivals
-from volary.aggregation.bounds import Bounds, compute_boosts, compute_bounds, skip_bounds
+from volary.aggregation.bounds import Bounds, compute_bounds, skip_bounds
 from volary.aggregation.evidence import compute_relative_responses, score_alignment, score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
+from volary.aggregation.rule8.filter.allowances import Allowances, compute_allowances
 from volary.aggregation.rule8.filter.penalty import (
     compute_dominance_ratios,
     compute_group_factors,
@@ -91,14 +92,14 @@ def filter_updates(
     evidence = read_rows(state, state.evidence_rows, ROW_TYPE, keys)
     directions = read_rows(state, state.direction_rows, DIRECTION_TYPE, keys)
     arrivals = measure_arrivals(state, histories["clock"], inputs.byzantine_count)
-    boosts = compute_boosts(arrivals, record_weights)
+    allowances = compute_allowances(inputs, arrivals, record_weights)
     if is_filtering:
-        bounds = compute_bounds(batch, arrivals.masses, boosts, byzantine_count, state.typical_values)
+        bounds = compute_bounds(batch, arrivals.masses, allowances.boosts, byzantine_count, state.typical_values)
         weighting, state = _weight_updates(
-            inputs, state, histories, evidence, directions, arrivals, bounds, boosts, record_weights
+            inputs, state, histories, evidence, directions, arrivals, bounds, allowances, record_weights
         )
     else:
-        bounds, weighting = skip_bounds(batch, boosts), Weighting(np.ones(batch.update_count), {})
+        bounds, weighting = skip_bounds(batch, allowances.boosts), Weighting(np.ones(batch.update_count), {})
     histories["clock"] = arrivals.clock
     trainer_rows = encode_histories(state, histories, inputs.roster_trainers)
     state = replace(
@@ -124,11 +125,12 @@ def _weight_updates(
     directions: NDArray[np.void],
     arrivals: Arrivals,
     bounds: Bounds,
-    boosts: Table,
+    allowances: Allowances,
     record_weights: Table,
 ) -> tuple[Weighting, FilterState]:
     """Add this buffer's evidence to `histories`, `evidence` and `directions` in place, and to the returned state."""
     byzantine_count = inputs.seal.max_byzantine_count
+    boosts, discounts, stale_shares, credited_rounds, is_response_presumed = allowances
     tensor_factors, budget_norm = compute_tensor_factors(inputs.batch, bounds, boosts * arrivals.masses)
     *compared_sketches, sketches = sketch_updates(inputs, bounds, tensor_factors, {PROGRESS_SEED: PROGRESS_WIDTH})
     get_progress_cosines = submit_progress_cosines(sketches, state.progress)
@@ -146,32 +148,32 @@ def _weight_updates(
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
 
     responses, has_response = measure_responses(comparison, histories, arrivals)
-    stale_shares = inputs.staleness * round_share / arrivals.intervals
     scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
     histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)
     relative_responses = compute_relative_responses(responses, stale_shares, votes * has_response)
-    responsiveness = record_responses(evidence, relative_responses, has_response, norms, votes)
+    response_norms = norms * (has_response | is_response_presumed)
+    responsiveness = record_responses(evidence, relative_responses, has_response, response_norms, votes)
 
     own_trusts = np.clip(REJECTED_PENALTY - histories["direction_penalty"].astype(np.float64), 0.0, 1.0)
     statistics = statistics._replace(oppositions=statistics.oppositions * own_trusts)
     alignments, alignment_spread = score_alignment(
         comparison, votes, np.ones_like(votes), state.alignment_spread, round_share
     )
-    dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, boosts)
+    dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, discounts)
     dominance_ratios *= 1 - np.clip(responsiveness, 0.0, 1.0) * (1 - np.sqrt(own_trusts))
     reversals, spread = measure_reversals(get_progress_cosines(), votes, state.progress.spread, round_share)
-    reversals += REVERSAL_PER_OPPOSITION * statistics.oppositions / (boosts * boosts)
-    reversals *= np.sqrt(record_weights / boosts)
+    reversals += REVERSAL_PER_OPPOSITION * statistics.oppositions / (discounts * discounts)
+    reversals *= np.sqrt(record_weights / discounts)
     reversal_ratios = record_reversals(evidence, reversals, record_weights, *read_peer_evidence(state, inputs))
     reversal_ratios *= compute_group_factors(statistics)
-    turn_ratios = compute_turn_ratios(directions, get_directions(), votes, boosts, statistics.spread)
+    turn_ratios = compute_turn_ratios(directions, get_directions(), votes, discounts, statistics.spread)
     reversal_ratios = np.maximum(reversal_ratios, turn_ratios)
     is_first_descent = state.elapsed_rounds < INITIAL_DESCENT_ROUNDS and statistics.is_agreeing
     if is_first_descent:
         reversal_ratios = np.maximum(reversal_ratios, reversals / TOLERATED_INITIAL_REVERSAL)
     precision = min(inputs.seal.buffer_size / FULL_EVIDENCE_BUFFER_SIZE, 1.0)
     score_weights = norms * precision * precision
-    repaid_rounds = np.maximum(responsiveness * arrivals.intervals, -arrivals.masses)
+    repaid_rounds = np.maximum(responsiveness * credited_rounds, -arrivals.masses)
     trusted_shares = record_scores(
         histories, evidence, reversal_ratios, dominance_ratios, score_weights, repaid_rounds, is_first_descent
     )
