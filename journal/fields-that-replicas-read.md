@@ -73,6 +73,8 @@ Every response is decoded against a schema, and one that fails is no answer. `st
 | Pushed blob or bundle | Bytes | Checked | By hash, and an update by its trainer's signature. **Nothing limits the disk space** of chain blobs that no version names |
 | Registration | Header, signature | Certified | By the trainer. The copies come from the inventories |
 | Heartbeat | `url` | Harmless | Asked for a roster, which is checked. Before a first start, it can keep a store from being created |
+| | `epoch` | Harmless | A caller of an earlier epoch receives the proof of the current one, if that epoch's last roster lists it |
+| Proof of a later epoch | Roster, head | Certified | By the authority, and by a majority of that roster |
 | Supervisor's request | `member_id` | Checked | Against the caller's certificate |
 | | Operation | Checked | A replica can remove only its own stopped voter, or a learner. So it **can keep another from rejoining** |
 | Replica's call to a node | Copy orders, step inputs | Harmless | Copies are verified, and outputs are keyed by the hashes of their inputs |

@@ -73,6 +73,7 @@ ALLOWED_ROLES = {
     ("GET", "/v1/peer/health"): {Role.REPLICA},
     ("GET", "/v1/peer/contacts"): {Role.REPLICA},
     ("GET", "/v1/peer/roster"): {Role.REPLICA},
+    ("POST", "/v1/peer/later-epoch"): {Role.REPLICA},
     ("POST", "/v1/peer/supervisor"): {Role.REPLICA},
 }
 

@@ -1,6 +1,7 @@
 """One replica of three lies to its clients and peers. Each test first connects a client to that replica only."""
 
 import asyncio
+import contextlib
 import dataclasses
 
 import msgspec
@@ -19,6 +20,7 @@ from volary.identity.quorum import verify_model_certificate
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
+from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
@@ -27,6 +29,7 @@ from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, Ro
 from volary.protocol.outcome_tree import OutcomeTree
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
 from volary.protocol.update import compute_update_id
+from volary.store.blobs.directory import Blob
 from volary.store.quorum.verdicts import STATEMENTS_PATH, Answers, Verdict
 
 pytestmark = pytest.mark.integration
@@ -364,3 +367,16 @@ async def test_trainers_poll_proves_the_outcome_of_an_update_that_it_did_not_nam
     outcome = (await client.poll_head(0, is_starving=False)).response.outcome
     assert (outcome.update_id, outcome.version) == (update_id, 1)
     assert (await client.poll_head(1, is_starving=False)).response.outcome is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing limits the blobs that a replica pushes")
+async def test_blob_that_no_version_names_does_not_use_the_disk_reserve(cluster):
+    replica, data = cluster.replicas[1], b"no manifest, record or roster"
+    replica.archive.lacks_space_for_rollback = True
+    replica.archive._needs_space_for_snapshots = return_value(True)
+    blob = Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data))
+    context = create_client_context(cluster.consortium.credentials[cluster.replica_ids[0]])
+    cluster.push_async_callback((transport := Transport(context, REPLICA_DNS_NAME)).aclose)
+    with contextlib.suppress(RefusalError):
+        await transport.send_request(cluster.urls[1], Request("POST", "/v1/peer/blobs", encode_object([blob])), 60)
+    assert await replica.blobs.read_locally(blob.kind, blob.name) is None

@@ -1,4 +1,4 @@
-"""The endpoints that only replicas call. All but `retention` work before the replica has caught up."""
+"""The endpoints that only replicas call. Only `retention` and `later-epoch` need a replica that has caught up."""
 
 import asyncio
 import functools
@@ -17,6 +17,7 @@ from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role
 from volary.store.api.messages import (
     MAX_MESSAGE_BYTES,
+    MAX_ROSTER_BYTES,
     BlobPath,
     UpdatePath,
     create_empty_response,
@@ -36,6 +37,7 @@ from volary.store.monitoring.contacts import Contacts
 from volary.store.peers.calls import MAX_PUSH_BYTES
 from volary.store.peers.limits import BLOB_LIMITS
 from volary.store.peers.replication import MAX_SEARCH_COUNT, ReplicatedBlobs
+from volary.store.recovery.omitted_replicas import EpochProof, OmittedReplicas
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 from volary.store.submit.submission import INLINE_VALIDATION_BYTES
@@ -88,6 +90,7 @@ class PeerApi:
     contacts: Contacts
     check_free_space: Callable[[], None]
     supervisor: EtcdSupervisor | None
+    omitted_replicas: OmittedReplicas
     get_health: Callable[[], ReplicaHealth]
 
     def list_routes(self) -> list[Route]:
@@ -109,6 +112,7 @@ class PeerApi:
             ("GET", "health", self._get_health),
             ("GET", "contacts", self._get_contacts),
             ("GET", "roster", self._get_roster),
+            ("POST", "later-epoch", self._receive_epoch_proof),
             ("POST", "supervisor", self._call_supervisor),
         ]
         return [
@@ -117,7 +121,7 @@ class PeerApi:
                 f"/v1/peer/{path}",
                 functools.partial(self._serve_own_chain, handler),
                 [Role.REPLICA],
-                requires_ready=handler == self._get_copy_status,
+                requires_ready=handler in (self._get_copy_status, self._receive_epoch_proof),
             )
             for method, path, handler in routes
         ]
@@ -233,6 +237,14 @@ class PeerApi:
 
     async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:
         return web.Response(body=self.membership.data)
+
+    async def _receive_epoch_proof(self, request: web.Request, caller: Identity) -> web.Response:
+        proof = await read_object(request, EpochProof, MAX_ROSTER_BYTES + MAX_MESSAGE_BYTES)
+        try:
+            self.omitted_replicas.receive_proof(proof)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+        return create_empty_response()
 
     async def _call_supervisor(self, request: web.Request, caller: Identity) -> web.Response:
         if self.supervisor is None:

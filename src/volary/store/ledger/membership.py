@@ -35,6 +35,14 @@ class Membership:
         self._chain_id = initial_roster.chain_id
         self.announced_urls: dict[str, str] = {}
         """By member ID: unlisted replicas that called while this one did not serve, or was the only listed one."""
+        self.earlier_callers: dict[str, tuple[str, int]] = {}
+        """By member ID: the URL and the epoch of each unlisted replica of an earlier epoch that has called."""
+
+    def record_earlier_caller(self, member_id: str, url: str, chain_id: str, epoch: int) -> None:
+        if chain_id == self._chain_id and epoch < self.roster.epoch_number:
+            with contextlib.suppress(InputError):
+                parse_url(url)
+                self.earlier_callers[member_id] = url, epoch
 
     def record_announcement(self, member_id: str, url: str, chain_id: str) -> None:
         if chain_id == self._chain_id:
@@ -47,6 +55,7 @@ class Membership:
             self._set_roster(data)
             for member_id in self.replicas:
                 self.announced_urls.pop(member_id, None)
+                self.earlier_callers.pop(member_id, None)
             for listener in self.listeners:
                 listener()
         if data != self._saved_data:

@@ -29,7 +29,7 @@ from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
-from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.roster import Member, Role, Roster, Signed
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.membership import Membership
 from volary.store.peers.limits import (
@@ -130,13 +130,14 @@ class Peers:
         limits: CallLimits,
         stall_timeout: float,
         fingerprints: Collection[str],
-        epoch: int = 0,
+        epoch: int | None = None,
     ) -> bytes | None:
         """POST `body`, or GET without one. Return None on `not_found`. Empty `fingerprints` accept any replica.
 
-        `epoch` addresses a replica of a later epoch.
+        `epoch` addresses a replica of another epoch.
         """
-        query = urlencode({"chain_id": self._chain_id, "epoch": max(epoch, self._membership.roster.epoch_number)})
+        epoch = self._membership.roster.epoch_number if epoch is None else epoch
+        query = urlencode({"chain_id": self._chain_id, "epoch": epoch})
         target = f"{path}{'&' if '?' in path else '?'}{query}"
         method = "GET" if body is None else "POST"
         request = Request(method, target, body, max_size=limits.max_size, server_fingerprints=fingerprints)
@@ -305,12 +306,24 @@ class Peers:
         """Return whether an unlisted replica has a quorum. One without may only be left over from before a restore."""
         announced_urls = self._membership.announced_urls
         for member_id, url in list(announced_urls.items()):
-            with contextlib.suppress(UnavailableError, IntegrityError):
-                body = await self._request(url, "/v1/peer/health", None, _HEARTBEAT_LIMITS, _FETCH_STALL_SECONDS, ())
-                if decode_json(body or b"", ReplicaHealth).state not in ("starting", "no_quorum"):
-                    return True
+            if await self.has_quorum_at(url):
+                return True
             announced_urls.pop(member_id, None)  # Its next heartbeat announces it again.
         return False
+
+    async def has_quorum_at(self, url: str, epoch: int | None = None) -> bool:
+        """Return whether the unlisted replica at `url` states that it has a quorum."""
+        with contextlib.suppress(UnavailableError, IntegrityError):
+            body = await self._request(url, "/v1/peer/health", None, _HEARTBEAT_LIMITS, _FETCH_STALL_SECONDS, (), epoch)
+            return decode_json(body or b"", ReplicaHealth).state not in ("starting", "no_quorum")
+        return False
+
+    async def send_epoch_proof(self, member: Member, epoch: int, proof: bytes) -> None:
+        """`member` is a replica in a roster of the earlier `epoch`."""
+        path = "/v1/peer/later-epoch"
+        await self._request(
+            str(member.url), path, proof, DOCUMENT_LIMITS, _FETCH_STALL_SECONDS, member.fingerprints, epoch
+        )
 
     async def discover_roster(
         self, seed_urls: Sequence[str], verifier: Verifier, *, requires_descendant: bool = False

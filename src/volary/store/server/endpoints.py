@@ -3,9 +3,11 @@
 import dataclasses
 from collections.abc import Mapping
 
+import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
+from volary.protocol.encoding import Count
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.roster import Role
 from volary.store.api.access import AccessControl
@@ -14,7 +16,7 @@ from volary.store.api.certificates import CertificateApi
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.evaluations import EvaluationApi
 from volary.store.api.heads import HeadApi
-from volary.store.api.messages import BODY_TIMEOUT_SECONDS
+from volary.store.api.messages import BODY_TIMEOUT_SECONDS, parse_fields
 from volary.store.api.monitoring import MonitoringApi
 from volary.store.api.objects import ObjectApi
 from volary.store.api.peers import PeerApi
@@ -31,13 +33,24 @@ from volary.store.peers.limits import BLOB_LIMITS, MAX_BYTES_PER_PEER, MIN_CALL_
 from volary.store.server.replica import Replica
 
 
+class _CallerQuery(msgspec.Struct):
+    url: str = ""
+    chain_id: str = ""
+    epoch: Count = 0
+
+
 def create_application(replica: Replica) -> web.Application:
     metrics = Metrics(replica.status_reporter.get_status)
 
     async def refresh_roster(caller: Identity, query: Mapping[str, str]) -> None:
         membership = replica.membership
-        if caller.role is Role.REPLICA and (not replica.publisher.is_ready or len(membership.replicas) == 1):
-            membership.record_announcement(caller.member_id, query.get("url", ""), query.get("chain_id", ""))
+        if caller.role is Role.REPLICA:
+            url, chain_id, epoch = msgspec.structs.astuple(parse_fields(query, _CallerQuery))
+            is_listening = not replica.publisher.is_ready or len(membership.replicas) == 1
+            # From its second call on, `OmittedReplicas` decides whether a replica of an earlier epoch counts.
+            if is_listening and membership.earlier_callers.get(caller.member_id) != (url, epoch):
+                membership.record_announcement(caller.member_id, url, chain_id)
+            membership.record_earlier_caller(caller.member_id, url, chain_id, epoch)
         replica.publisher.check_ready()
         await replica.ledger.refresh(barrier=False)
 
@@ -153,6 +166,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             check_free_space=check_free_space,
             contacts=replica.contacts,
             supervisor=replica.supervisor,
+            omitted_replicas=replica.omitted_replicas,
             get_health=replica.get_health,
         ),
     ]

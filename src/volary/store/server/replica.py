@@ -48,6 +48,7 @@ from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
 from volary.store.recovery.lost_revocations import LostRosterReceiver
+from volary.store.recovery.omitted_replicas import OmittedReplicas
 from volary.store.retention.archive import Archive
 from volary.store.retention.archiving import Archiver
 from volary.store.retention.chain_repair import ChainRepair
@@ -244,6 +245,14 @@ class Replica:
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
 
     def _create_monitoring(self) -> None:
+        self.omitted_replicas = OmittedReplicas(
+            membership=self.membership,
+            peers=self.peers,
+            blobs=self.blobs,
+            publisher=self.publisher,
+            certifier=self.certifier,
+            verifier=self.verifier,
+        )
         self.contacts = Contacts(self.peers, self.membership)
         self.contacts.record_certificate(self.member_id, load_certificate(self.config.credentials.certificate))
         self.activity = ActivityTracker(self.membership, self.ledger, self.publisher.commit_times, self.contacts)

@@ -62,6 +62,7 @@ class ReplicaTasks:
             run_periodically(self._when_ready(replica.contacts.fetch_contacts), EXCHANGE_INTERVAL),
             run_periodically(replica.activity.follow_chain, 0.5),
             run_periodically(self._discover_roster, 1.0),
+            run_periodically(replica.omitted_replicas.check_epochs, 1.0),
             run_periodically(replica.ledger_copier.copy_if_due, POLL_INTERVAL, replica.ledger.changed),
             run_periodically(trim_heap, TRIM_INTERVAL),
             run_periodically(ExpiryMonitor(replica.config.credentials).log_expiry, EXPIRY_INTERVAL),
