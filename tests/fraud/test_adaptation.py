@@ -321,6 +321,14 @@ def test_total_row_is_skipped_whichever_column_holds_the_word(directory, tmp_pat
             compare_with_column(directory, path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the seed's exact weights count as untrained")
+def test_hardly_trained_version_has_no_weight(directory, tmp_path):
+    (model := FraudModel(design_model(SCHEMA, 10_000))).flat[0] += 1e-3
+    save_model(tmp_path / "early", model, 1)
+    run_command("adapt", tmp_path / "early", directory / "bank.parquet", tmp_path / "adapted", *TIME_OPTIONS)
+    assert Scorer(tmp_path / "adapted").model.blend.fitted.weights[0] == 0
+
+
 def test_untrained_version_has_no_weight(directory, tmp_path, caplog):
     save_model(tmp_path / "untrained", FraudModel(design_model(SCHEMA, 10_000)), 0)
     run_command("adapt", tmp_path / "untrained", directory / "bank.parquet", tmp_path / "adapted", *TIME_OPTIONS)

@@ -184,6 +184,11 @@ def test_small_calls_in_cents_are_refused_until_the_unit_is_right(tmp_path, call
     assert count_refusals(scorer, amounts, call_size) < 100
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one value cannot show its unit")
+def test_first_records_in_cents_are_refused(tmp_path):
+    assert count_refusals(Scorer(write_model(tmp_path, SCHEMA)), 100 * draw_values(count=99), 1)
+
+
 def test_misfit_after_a_thousand_fitting_records_is_logged_and_stops_no_scoring(tmp_path, caplog):
     scorer, amounts = Scorer(write_model(tmp_path, SCHEMA)), draw_values(count=1000)
     assert not count_refusals(scorer, amounts, 1) and not caplog.records

@@ -201,3 +201,14 @@ def test_replica_of_the_previous_release_accepts_the_report(problem):
     (health := TrainerHealth()).set_data_problem(problem)
     assert problem in health.encode_report()
     assert msgspec.json.decode(health.encode_report(), type=previous_report_type).data_problem is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the split lists no record that has trained")
+def test_record_with_an_early_date_that_is_absent_before_its_correction_is_not_held_out(tmp_path):
+    write_days(tmp_path, range(100))
+    path = write_days(tmp_path, range(100, 103), "b.parquet", time=shift_times(-365))
+    trained = get_indices(load_records(tmp_path).training)
+    path.unlink()
+    load_records(tmp_path)
+    write_days(tmp_path, range(100, 103), "b.parquet")
+    assert not get_indices(load_records(tmp_path).holdout) & trained
