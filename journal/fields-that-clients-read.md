@@ -40,3 +40,14 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | | Counts, rates, explanations, missing copies, `unpin_counts`, `lost_roster_hashes` | Open | They can cause a false warning or audit finding, or hide one |
 | Storage node | Registration results | Hint | The trainer verifies the acknowledgement |
 | | Refusal | Hint | The client goes on to other nodes and to the replicas |
+
+## Cost
+
+Medians of 30 calls to three replicas on loopback, on three busy cores. The ranges are those of three alternating runs.
+
+| Call | Release 0.8.0 | With these checks |
+|---|---|---|
+| A new client's first poll | 45 to 52 ms | 47 to 57 ms |
+| A later poll with a nonce | 18 to 21 ms | 15 to 17 ms |
+| `get_roster` | 8 to 10 ms | 14 to 16 ms |
+| `get_verification_reports` | 7 to 8 ms | 15 to 19 ms |
