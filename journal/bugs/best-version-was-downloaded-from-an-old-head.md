@@ -8,4 +8,6 @@
 
 **Fix.** Such a receipt starts no download. A later one does, once the head has caught up. That also covers a replica that names a version which does not exist.
 
+The tester's script pauses four of nine trainers, after which a new best version now takes 16 evaluations. A copy that waits for it, with the same verdict, passes.
+
 **Test.** `test_best_version_above_the_trainers_head_is_not_downloaded` in `tests/evaluation/test_counted_reports.py`.

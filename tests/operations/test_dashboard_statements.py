@@ -1,7 +1,5 @@
 """The dashboard says nothing false about what it cannot see, or about figures that seem to disagree."""
 
-from types import SimpleNamespace
-
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -46,7 +44,8 @@ async def test_hidden_rejections_are_counted(open_page):
     async def get_dashboard():
         return msgspec.json.encode(replace(document, bank="north", chain=replace(document.chain, rejection_counts=[])))
 
-    async with open_page(SimpleNamespace(get_dashboard=get_dashboard, get_state=client.get_state)) as page:
+    client.get_dashboard = get_dashboard
+    async with open_page(client) as page:
         await page.wait_for_text("#rejections", r"Other banks\s+1\s+only an admin")
 
 
