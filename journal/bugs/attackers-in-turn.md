@@ -46,6 +46,9 @@ Three of the four passed by their seeds, but all except the unseen trigger are w
 their evidence ends, and their responses are near the value at which a penalty is neither repaid nor raised. Once they have a third of their weight back, they respond strongly and regain the rest.
 Restoring the allowances for age and response did not help in four runs. Restoring the boost with its divisions did, and that is the larger bug. Two expected failures now pass, also by their seeds.
 
+On the manual's 24-trainer matrix, the pooled losses are about equal, and `false_positives` costs 2.2 points of balanced accuracy instead of 7.9. The worst honest bank loses more:
+3 to 6 points on `issuers` and 2.5 to 4.9 with `mlp`, against at most 2.4. Each cell is one run.
+
 **Still open.** The response test does not see a trainer that is slower than 1.6 rounds, and cohesion sees only one buffer. Such a trainer now pays for that with its force.
 A diluted push in every round needs no schedule at all: honest updates spend their norm in the few directions in which banks differ, so a tenth of the trainers outweighs them in any other.
 That needs a bound on what any f trainers move together. The tester's prototype of one has 4.9 MB of state per version, and is neither bit-exact nor sliced.
