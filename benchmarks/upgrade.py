@@ -4,7 +4,8 @@
 
 OLD_CHECKOUT is a clone of release 0.8.0 after `make install`. It creates 3 replicas, the storage nodes, an aggregator
 and the trainers, in a private network namespace. They are upgraded one at a time, role by role in `--order`, and
-the trainers in two halves. Finally one replica is wiped, and the model is rolled back to a pin of the earlier release.
+the trainers in two halves. Every mixed pair of replicas must commit without the third.
+Finally one replica is wiped, and the model is rolled back to a pin of the earlier release.
 The exit status is 1 if data changed or is missing, a version is unverified, commits stopped for 60 s, or AUPRC fell by
 over 2 points.
 """
@@ -45,7 +46,7 @@ NEW_CHECKOUT = Path(__file__).resolve().parents[1]
 ADMIN_CONFIG = "payments/admin.toml"
 REPLICA_URLS = {f"host-{index}/store": f"https://127.0.0.1:{7443 + index}" for index in range(3)}
 AGGREGATOR_ID = "verifier/aggregator"
-COMMANDS = {"aggregator": ["aggregate"], "store": ["store", "run"], "storage": ["storage", "run"], "trainer": ["train"]}
+COMMANDS = {"aggregator": ["aggregate"], "storage": ["storage", "run"], "store": ["store", "run"], "trainer": ["train"]}
 """By the prefix of a member's name, in the order of an upgrade."""
 TRAINERS_PER_BANK = 4
 MAX_AUPRC_LOSS = 0.02
@@ -74,11 +75,14 @@ class Nodes:
     def __init__(self):
         self._processes = {}
 
-    def restart_node(self, checkout, member_id, is_wiped=False):
-        if process := self._processes.get(member_id):
-            self.check_running()
+    def stop_node(self, member_id):
+        self.check_running()
+        if process := self._processes.pop(member_id, None):
             process.terminate()
             process.wait(60)
+
+    def restart_node(self, checkout, member_id, is_wiped=False):
+        self.stop_node(member_id)
         if is_wiped:
             shutil.rmtree(load_config(Path(f"{member_id}.toml"), StoreConfig).data_directory)
         command = ["volary", *COMMANDS[get_role(member_id)], f"{member_id}.toml"]
@@ -182,6 +186,18 @@ async def verify_replica(member_id, pins):
         return seal_times[::-1]
 
 
+def check_commits_without(nodes, checkout, member_id):
+    """Stop a replica, and raise unless the other two commit, whichever releases they run."""
+    nodes.stop_node(member_id)
+    arguments = ["status", ADMIN_CONFIG, "--timeout", MAX_COMMIT_GAP_SECONDS]
+    version = json.loads(run_command(checkout, *arguments, "--json"))["head"]["version"]
+    deadline = time.monotonic() + MAX_COMMIT_GAP_SECONDS
+    while json.loads(run_command(checkout, *arguments, "--json"))["head"]["version"] < version + 2:
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"without {member_id}, commits stopped after version {version}")
+        time.sleep(1)
+
+
 def run_phases(nodes, options, member_ids):
     """Return the pins, and by role the Unix time at which its upgrade began."""
     pins, old_checkout, upgrade_times = [], options.old_checkout, {}
@@ -194,9 +210,15 @@ def run_phases(nodes, options, member_ids):
         upgrade_times[role] = time.time()
         for member_ids_of_step in (role_ids[::2], role_ids[1::2]):
             for member_id in member_ids_of_step:
+                if role == "store":
+                    check_commits_without(nodes, old_checkout, member_id)
                 nodes.restart_node(NEW_CHECKOUT, member_id)
                 if role in ("store", "storage"):
                     pins.append(pin_head(old_checkout))
+            if role == "store" and member_ids_of_step == role_ids[::2]:
+                check_commits_without(nodes, old_checkout, role_ids[0])
+                nodes.restart_node(NEW_CHECKOUT, role_ids[0])
+                wait_until_ready(old_checkout)
             time.sleep(options.phase_seconds / 2)
         # The new commands need upgraded replicas.
         pins.append(pin_head(NEW_CHECKOUT if "store" in upgrade_times else old_checkout))

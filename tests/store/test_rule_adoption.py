@@ -1,4 +1,4 @@
-"""No request makes a replica seal with its rule version while most replicas run an earlier one."""
+"""No request makes a replica seal with its rule version while too many replicas run an earlier one."""
 
 import pytest
 
@@ -65,3 +65,26 @@ async def test_adoption_survives_restart_and_seal_of_earlier_release(tmp_path, p
         await cluster.start_replicas(0)
         await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
         assert cluster.replicas[0].ledger.view.seal.rule_version == RULE_VERSION
+
+
+async def test_certified_chain_keeps_its_rule_version_until_every_replica_is_upgraded(tmp_path, peer_rule_versions):
+    """Until then, an upgraded replica must complete a quorum with one of the earlier release."""
+    async with Cluster(tmp_path) as cluster:
+        ledger = cluster.replicas[0].ledger
+        await fill_buffer(cluster, 1, 0)
+        await ledger.refresh()
+        assert ledger.view.roster.requires_certificates
+        assert await ledger.seal_buffer(
+            seed=bytes(32), delta_byte_budget=4096, rule_version=RULE_VERSION - 1, unix_time=0.0
+        )
+        await wait_until(lambda: ledger.view.head.version == 1)
+        for rule_versions in ([RULE_VERSION, RULE_VERSION - 1], [RULE_VERSION, None]):
+            peer_rule_versions[:] = rule_versions
+            await cluster.commit_versions()
+        admin = await cluster.connect(cluster.admin_id)
+        await admin.request_rollback(RollbackRequest(1, 3))
+        await wait_until(lambda: ledger.view.head.version == 4)
+        assert ledger.view.max_rule_version == RULE_VERSION - 1
+        peer_rule_versions[:] = [RULE_VERSION, RULE_VERSION]
+        await cluster.commit_versions()
+        assert ledger.view.seal.rule_version == RULE_VERSION

@@ -40,6 +40,7 @@ async def test_rule_version_rises_once_a_majority_is_upgraded(
         head=SimpleNamespace(version=7),
         seal=SimpleNamespace(rule_version=seal_rule_version),
         max_rule_version=seal_rule_version,
+        roster=SimpleNamespace(requires_certificates=False),
         control=Control(),
         is_sealed=is_sealed,
         can_seal=lambda: not is_sealed,

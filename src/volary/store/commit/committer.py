@@ -13,7 +13,6 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from volary.aggregation.registry import RULE_VERSION
 from volary.aggregation.step import StepResult
 from volary.aggregator.recomputation import list_entries
 from volary.concurrency import Batcher, Notifier, cancel_tasks, map_concurrently
@@ -29,7 +28,7 @@ from volary.protocol.statements import StepStatement
 from volary.store.blobs.directory import Blob
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
-from volary.store.commit.rule_adoption import check_rule_adopted
+from volary.store.commit.rule_adoption import require_rule_version
 from volary.store.commit.sharded_step import ShardedStep
 from volary.store.commit.step_process import StepProcess, StepResponse
 from volary.store.ledger.transactions import Ledger
@@ -96,12 +95,12 @@ class Committer:
         """
         self._ledger.view.check_writable()
         if (is_full := self._ledger.view.can_seal()) or must_reject_revoked:
-            check_rule_adopted(self._ledger.view, self._list_health())
+            rule_version = require_rule_version(self._ledger.view, self._list_health())
             write_seal = self._ledger.seal_buffer if is_full else self._ledger.seal_revoked_updates
             await write_seal(
                 seed=secrets.token_bytes(32),
                 delta_byte_budget=self._pacing.get_delta_byte_budget(),
-                rule_version=RULE_VERSION,
+                rule_version=rule_version,
                 unix_time=time.time(),
             )
         return self._ledger.view.get_sealed_buffer()

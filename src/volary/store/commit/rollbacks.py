@@ -7,14 +7,13 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
-from volary.aggregation.registry import RULE_VERSION
 from volary.codec.snapshot import describe_snapshot
 from volary.evaluation.rollbacks import add_surviving_candidate
 from volary.protocol.chain import Rollback
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
 from volary.store.chain.index import ChainIndex
-from volary.store.commit.rule_adoption import check_rule_adopted
+from volary.store.commit.rule_adoption import require_rule_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.retention.archive import Archive
 
@@ -36,6 +35,7 @@ class Rollbacks:
         rollback, is_replicated = None, False
         while (version := self._find_result(request)) is None:
             self._check_request(request)
+            rule_version = require_rule_version(self.ledger.view, self.list_health())
             plan, evaluation = self.archive.get_plan(), self.ledger.view.evaluation
             if rollback is None:
                 rollback = await self._describe_rollback(request.version, admin_id)
@@ -44,7 +44,7 @@ class Rollbacks:
             elif not is_replicated:
                 await self.archive.check_replicated(request.version)
                 is_replicated = True
-            elif await self.ledger.seal_rollback(rollback, secrets.token_bytes(32), RULE_VERSION, time.time()):
+            elif await self.ledger.seal_rollback(rollback, secrets.token_bytes(32), rule_version, time.time()):
                 logger.warning("sealed a rollback", extra={"restored_version": request.version, "admin": admin_id})
             else:
                 is_replicated = False  # The check holds only for the view that the transaction compared.
@@ -65,7 +65,6 @@ class Rollbacks:
         self.archive.check_retained(request.version)
         if view.is_sealed and view.seal.rollback:
             raise UnavailableError("another rollback is in progress")
-        check_rule_adopted(view, self.list_health())
 
     async def _describe_rollback(self, version: int, admin_id: str) -> Rollback:
         await self.chain.catch_up()

@@ -3,11 +3,10 @@
 import time
 from collections.abc import Callable, Sequence
 
-from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit.committer import Committer
-from volary.store.commit.rule_adoption import is_rule_adopted
+from volary.store.commit.rule_adoption import select_rule_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.latency import select_slow_replicas
 
@@ -40,20 +39,21 @@ class CommitScheduler:
 
     async def advance_chain(self) -> None:
         view = self._ledger.view
-        if not is_rule_adopted(view, self._list_health()):
+        if select_rule_version(view, self._list_health()) is None:
             return
         if view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS):
             await self._committer.seal_buffer()
-        if not view.is_sealed or view.control.is_halted:
+        rule_version = select_rule_version(view, self._list_health())  # Another replica may have sealed meanwhile.
+        if rule_version is None or not view.is_sealed or view.control.is_halted:
             return
         is_due = self._is_due("step", STEP_STAGGER_SECONDS)
-        if not is_due and view.seal.rule_version == RULE_VERSION and self._is_needed_as_signer():
+        if not is_due and view.seal.rule_version == rule_version and self._is_needed_as_signer():
             await self._committer.compute_sealed_buffer(view.seal)
         if is_due:
-            if view.seal.rule_version == RULE_VERSION:
+            if view.seal.rule_version == rule_version:
                 await self._committer.commit_sealed_buffer(view.seal)
-            elif view.seal.rule_version < RULE_VERSION or self._is_overdue():
-                await self._ledger.replace_rule_version(view.seal, RULE_VERSION)
+            elif view.seal.rule_version < rule_version or self._is_overdue():
+                await self._ledger.replace_rule_version(view.seal, rule_version)
 
     def _is_needed_as_signer(self) -> bool:
         """The first ranks of a quorum start together. The others join if the commit is late, or steps are long."""
