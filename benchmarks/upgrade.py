@@ -59,10 +59,10 @@ def get_environment(checkout):
     return os.environ | {"PATH": f"{checkout}/.venv/bin:{checkout}/.tools/bin:{os.environ['PATH']}"}
 
 
-def run_command(checkout, *arguments):
+def run_command(checkout, *arguments, exit_codes=(0,)):
     command = ["volary", *map(str, arguments)]
     result = subprocess.run(command, env=get_environment(checkout), capture_output=True, text=True)
-    if result.returncode != 0:
+    if result.returncode not in exit_codes:
         raise RuntimeError(f"`{' '.join(command)}` of {checkout} failed: {result.stdout}{result.stderr}")
     return result.stdout
 
@@ -229,7 +229,7 @@ def wait_until_verified(version):
     """Raise unless the aggregator's report alone covers versions 1 to `version`: an admin recomputes none."""
     deadline = time.monotonic() + 60
     while True:
-        output = run_command(NEW_CHECKOUT, "audit", ADMIN_CONFIG, "--full", "--json")
+        output = run_command(NEW_CHECKOUT, "audit", ADMIN_CONFIG, "--full", "--json", exit_codes=(0, 3))
         unverified = [item for item in json.loads(output)["unverified_ranges"] if item["first"] <= version]
         if not unverified:
             return
