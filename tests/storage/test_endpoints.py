@@ -86,6 +86,27 @@ async def test_only_commits_and_transferred_bytes_extend_the_deadline(monkeypatc
     assert endpoints.is_used == (activity != "none")
 
 
+async def test_an_upload_does_not_wait_for_the_only_node_that_has_not_refused_it():
+    endpoints = create_endpoints()
+    slow_url = endpoints.nodes.rank_endpoints()[-1].url
+
+    async def attempt(url, stall_timeout):
+        if url == slow_url:
+            await asyncio.sleep(60)
+            return "result"
+        raise RefusalError(Reason.UNAVAILABLE, "too few nodes")
+
+    assert await endpoints.call_any(attempt, 3600, int, lambda *_: asyncio.sleep(0)) is None
+
+
+async def test_a_node_that_has_reached_the_deadline_is_asked_last(monkeypatch):
+    monkeypatch.setattr(storage_nodes, "DEADLINE_SECONDS", 0.1)
+    endpoints = create_endpoints()
+    slow_url = endpoints.nodes.rank_endpoints()[0].url
+    assert await endpoints.call_any(lambda *_: asyncio.Event().wait(), 3600, int) is None
+    assert endpoints.nodes.rank_endpoints()[-1].url == slow_url
+
+
 async def test_two_nodes_are_not_used():
     assert await call_failing_nodes(create_endpoints(2)) is None
 

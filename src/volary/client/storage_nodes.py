@@ -76,6 +76,9 @@ class _Call:
     busy_urls: set[str] = field(default_factory=set)
     """Of the current pass."""
     was_busy: bool = False
+    tried_urls: set[str] = field(default_factory=set)
+    unavailable_urls: set[str] = field(default_factory=set)
+    """These nodes have answered that they cannot serve the call."""
 
 
 class StorageEndpoints:
@@ -157,7 +160,14 @@ class StorageEndpoints:
             total_seconds = max(0.0, total_seconds + seconds)
             stalled_seconds = 0.0 if is_overload else max(0.0, stalled_seconds + seconds)
             version = self._head_version
+            remaining_count = len(self.nodes.urls) - len(call.unavailable_urls)
+            if len(call.unavailable_urls) > 1 and remaining_count == 1:  # One node alone cannot save an upload.
+                self._start_bypass(f"{len(call.unavailable_urls)} nodes refuse the call")
+                return False
             if stalled_seconds >= DEADLINE_SECONDS:
+                for endpoint in self.nodes.rank_endpoints():
+                    if endpoint.url in call.tried_urls - call.unavailable_urls:
+                        endpoint.record_slowness()
                 self._start_bypass(f"no result within {DEADLINE_SECONDS} s")
                 return False
             if total_seconds >= OVERLOAD_DEADLINE_SECONDS or not (gain or self.is_used):
@@ -178,10 +188,14 @@ class StorageEndpoints:
             if url in self._skipped_urls:
                 raise UnavailableError("it was busy")
             call.meters.add(current_meter.get())
+            call.tried_urls.add(url)
+            call.unavailable_urls.discard(url)
             try:
                 return await attempt(url, stall_timeout)
             except (RefusalError, HandshakeRefusedError) as error:
                 self._has_node_answered |= isinstance(error, RefusalError)
+                if send_padding and isinstance(error, RefusalError) and error.reason is Reason.UNAVAILABLE:
+                    call.unavailable_urls.add(url)
                 if not isinstance(error, RefusalError) or error.reason is Reason.RATE_LIMITED:
                     call.busy_urls.add(url)
                     call.was_busy = True
