@@ -11,5 +11,7 @@
 - **Rejected.** A deadline alone: one that a slow link can meet lets a trickling peer delay a commit by over 60 s. So a blob is also requested from a second
   peer after 3 s, and a peer that holds a batch for 20 s gets none for 5 minutes. A minimum rate: at any usable one, 256 MiB still take an hour.
 - **Cost.** A blob that takes over 3 s may be transferred twice. A fetch now fails after 120 s, so an 8 MiB page needs 0.6 Mbit/s between replicas.
+  A small call between replicas takes 315 to 406 µs of CPU time for both ends, against 332 to 409 µs before (6 runs each, on busy cores).
+- **Result.** The tester's scripts now end at 143 MiB, 139 MiB and, with a listed replica, 106 MiB.
 - **Open.** A part of a segment may still decompress to 1 GiB, two at a time. A replica can fill the others' disks with chain blobs that no version names.
 - **Test.** `tests/store/test_mutated_answers.py`; `test_unfinished_bodies_of_a_member_are_bounded` and its neighbours in `tests/store/test_connections.py`.

@@ -10,4 +10,5 @@
   Letting unlisted replicas read the roster: that includes the revoked ones.
 - **Cost.** What the ended epoch has acknowledged since the restore is lost, as the restore implied. Its files stay in `retired-*/`.
   A replica of 0.8.0 ignores the proof. So does one that lists none of the restored replicas' certificates.
+- **Scripts.** Both pass. One passed a `--version` above the head, which `sign` now refuses; a copy without that option was run.
 - **Test.** `tests/store/test_omitted_replicas.py`.
