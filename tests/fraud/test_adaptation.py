@@ -36,6 +36,7 @@ from volary.operations.model_files import load_initial_model
 
 PATTERNS = ("common", "foreign", "own")
 SCHEMA = FeatureSchema(numeric_columns=(*PATTERNS, "amount"), categorical_columns=("merchant",))
+HOLDOUT_OPTIONS = [pytest.param((), id="default"), pytest.param(("--holdout-fraction", 0.25), id="quarter")]
 TIME_OPTIONS = ("--time-column", "time", "--label-maturity-days", "0")
 
 
@@ -190,29 +191,28 @@ def test_too_few_frauds_leave_the_output_unchanged(directory, tmp_path, fraud_ra
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(directory, tmp_path, seed):
-    """About eight frauds are held out, and the shared version ranks them at random."""
+@pytest.mark.parametrize("options", HOLDOUT_OPTIONS)
+def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(
+    directory, tmp_path, request, seed, options
+):
+    """A quarter has about eight frauds, and the shared version ranks them at random."""
+    if not options and seed in (1, 2):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=InputError, reason="only 4 frauds are held out"))
     data_path = write_records(tmp_path / "few.parquet", seed, ["own"], 3000, 0.011)
-    run_command("adapt", directory / "shared", data_path, tmp_path / "adapted", "--holdout-fraction", 0.25)
+    run_command("adapt", directory / "shared", data_path, tmp_path / "adapted", *options)
     later_path = write_records(tmp_path / "later.parquet", 99, ["own"], 10_000, 0.011)
     assert json.loads(run_command("evaluate", tmp_path / "adapted", later_path, "--json"))["auprc"] > 0.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
-def test_misaligned_labels_of_few_frauds_are_refused(directory, tmp_path):
+@pytest.mark.parametrize("options", HOLDOUT_OPTIONS)
+def test_misaligned_labels_of_few_frauds_are_refused(directory, tmp_path, options):
     for seed in range(16):
         columns = generate_columns(seed, ["common"], 3000, 0.011)
         for labels in (np.flip(columns["is_fraud"]), np.roll(columns["is_fraud"], 1)):
             pq.write_table(pa.table(columns | {"is_fraud": labels}), tmp_path / "few.parquet")
             with contextlib.suppress(InputError):
-                run_command(
-                    "adapt",
-                    directory / "shared",
-                    tmp_path / "few.parquet",
-                    tmp_path / "adapted",
-                    "--holdout-fraction",
-                    0.25,
-                )
+                run_command("adapt", directory / "shared", tmp_path / "few.parquet", tmp_path / "adapted", *options)
             assert not (tmp_path / "adapted").exists()
 
 

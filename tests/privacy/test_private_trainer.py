@@ -438,6 +438,9 @@ def test_opacus_refuses_a_skipped_batch_and_ends_with_the_lifetime(linear_cluste
         assert next(batches).tolist() == [0]
         with pytest.raises(InputError, match="was not called"):
             next(batches)
+        for layer in (torch.nn.BatchNorm1d(2, affine=False), torch.nn.Embedding(2, 2, max_norm=1)):
+            with pytest.raises(InputError):
+                PrivateOptimizer(trainer, layer, sgd, max_grad_norm=1)
 
 
 @pytest.mark.filterwarnings("ignore:Full backward hook")

@@ -15,6 +15,7 @@ from tests.support.privacy import create_policy
 from tests.support.trainers import create_trainer_config, download_model, poll_until
 from volary import InputError, Trainer
 from volary.integrations.opacus import PrivateOptimizer
+from volary.integrations.record_independence import IndependenceCheck
 from volary.trainer.privacy import PrivacyRequiredError
 from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
 
@@ -36,9 +37,9 @@ class Function(nn.Module):
 
 
 class BoundedLookup(nn.Module):
-    def __init__(self):
+    def __init__(self, is_trained=False):
         super().__init__()
-        self.table = nn.Embedding(2, 4, max_norm=1e-3).requires_grad_(False)
+        self.table = nn.Embedding(2, 4, max_norm=1e-3).requires_grad_(is_trained)
 
     def forward(self, inputs):
         return inputs + self.table((inputs[:, 0] > 0).long())
@@ -54,9 +55,29 @@ def subtract_previous_batch(layer, inputs):
     return inputs - previous
 
 
+class FirstBatchScale(nn.Module):
+    def __init__(self, convert_scale, is_buffer=False):
+        super().__init__()
+        self._convert_scale = convert_scale
+        if is_buffer:
+            self.register_buffer("scale", None, persistent=False)
+        self.scale = None
+
+    def forward(self, inputs):
+        if self.scale is None:
+            self.scale = self._convert_scale(inputs.detach().abs().max())
+        return inputs / self.scale
+
+
+def update_running_statistics(layer, inputs):
+    nn.functional.batch_norm(inputs.detach(), layer.state, torch.ones(4), training=True)
+    return inputs
+
+
 INDEPENDENT_LAYERS = {
     "layer_norm": lambda: nn.LayerNorm(4),
     "dropout": nn.Dropout,
+    "cached_constant": lambda: FirstBatchScale(torch.ones_like),
     "frozen_batch_norm": lambda: nn.BatchNorm1d(4, affine=False).eval(),
     "local_observer": lambda: Function(lambda layer, inputs: record_maximum(layer.state, inputs)),
 }
@@ -65,6 +86,10 @@ LEAKING_LAYERS = {
     "frozen_parameter": lambda: Function(lambda layer, inputs: record_maximum(layer.frozen, inputs)),
     "max_norm": BoundedLookup,
     "running_statistics": lambda: nn.BatchNorm1d(4, affine=False),
+    "functional_running_statistics": lambda: Function(update_running_statistics, True),
+    "first_batch_buffer": lambda: FirstBatchScale(torch.clone, is_buffer=True),
+    "first_batch_attribute": lambda: FirstBatchScale(torch.clone),
+    "first_batch_number": lambda: FirstBatchScale(float),
     "batch_statistics": lambda: nn.BatchNorm1d(4, affine=False, track_running_stats=False),
     "centring": lambda: Function(lambda _, inputs: inputs - inputs.mean(0).detach()),
     "batch_maximum": lambda: Function(lambda _, inputs: inputs / inputs.abs().max()),
@@ -126,9 +151,26 @@ def test_module_with_independent_records_trains(tmp_path, name):
 @pytest.mark.parametrize("name", LEAKING_LAYERS)
 def test_module_that_the_noise_does_not_cover_sends_nothing(tmp_path, name, is_layer_outside):
     with open_trainer(tmp_path, module := create_module(LEAKING_LAYERS[name](), is_layer_outside)) as trainer:
-        with pytest.raises(InputError, match=r"depends on other records|has changed"):
+        with pytest.raises(InputError, match=r"depends on other records|has changed|has running statistics"):
             train_privately(trainer, module, module[1:] if is_layer_outside else None)
         assert_nothing_is_sent(trainer)
+
+
+def test_trained_table_with_max_norm_sends_nothing(tmp_path):
+    with open_trainer(tmp_path, module := create_module(BoundedLookup(is_trained=True), True)) as trainer:
+        with pytest.raises(InputError, match="has changed"):
+            train_privately(trainer, module)
+        assert_nothing_is_sent(trainer)
+
+
+@pytest.mark.parametrize("record_count", [1, 64])
+def test_statistics_of_the_first_batch_stay_refused(record_count):
+    check = IndependenceCheck(module := FirstBatchScale(torch.clone))
+    for _ in range(2):
+        check.start_recording()
+        module(FEATURES[:record_count])
+        with pytest.raises(InputError, match="depends on other records"):
+            check.verify_calls()
 
 
 def take_plain_step(module, optimizer):

@@ -15,9 +15,13 @@ from tests.support.cluster import run_cluster
 from tests.support.frameworks import run_store
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
 from volary import InputError, Trainer
+from volary.codec.layout import Layout
 from volary.integrations import flower
-from volary.trainer.pytorch import TorchTrainer
+from volary.integrations.flower_arrays import ClientParameters
+from volary.trainer.base import UnmergedPayload
+from volary.trainer.pytorch import TorchTrainer, mark_public
 from volary.trainer.state import StateDirectory
+from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE
 
 pytestmark = pytest.mark.integration
 
@@ -182,6 +186,68 @@ def test_saved_work_has_the_supported_rows(tmp_path, kind):
         assert list_changed_rows(cluster) == SUPPORTED_ROWS
 
 
+@pytest.mark.parametrize("kind", ["embedding", "index"])
+def test_work_that_was_saved_without_a_filter_has_no_row(tmp_path, kind):
+    with run_store(tmp_path, Network(kind)) as cluster:
+        for module in (mark_public(Network(kind)), Network(kind)):
+            with TorchTrainer(cluster.config, module) as trainer:
+                trainer.synchronize()
+                train_module(module)
+                if not hasattr(module, PUBLIC_ATTRIBUTE):
+                    send_work(trainer)
+        assert list_changed_rows(cluster) == SUPPORTED_ROWS
+
+
+def test_new_work_in_a_saved_row_needs_its_own_support(tmp_path):
+    """The second process has one fraud of the merchant that the first has supported."""
+    with run_store(tmp_path, Network()) as cluster:
+        with TorchTrainer(cluster.config, module := Network()) as trainer:
+            trainer.synchronize()
+            train_module(module)
+        expected = module.table.weight[COMPROMISED].tolist()
+        with TorchTrainer(cluster.config, module := Network()) as trainer:
+            rows, optimizer = slice(1501), torch.optim.Adam(module.parameters(), 0.5)
+            for _ in range(2):
+                trainer.synchronize()
+                BCE(module(AMOUNTS[rows], MERCHANTS[rows]), LABELS[rows]).backward()
+                optimizer.step()
+                send_work(trainer)
+        assert module.table.weight[COMPROMISED].tolist() == pytest.approx(expected, abs=0.01)
+
+
+def test_saved_rows_survive_an_update_that_is_not_merged(tmp_path, monkeypatch):
+    def return_payload(base_version, _, payload):
+        trainer._connection.unmerged_payloads.append(UnmergedPayload(base_version, payload))
+        return "unmerged"
+
+    with run_store(tmp_path, Network()) as cluster:
+        with TorchTrainer(cluster.config, module := Network()) as trainer:
+            trainer.synchronize()
+            train_module(module)
+        expected = module.table.weight.detach().clone()
+        with TorchTrainer(cluster.config, module := Network()) as trainer:
+            trainer.synchronize()
+            with monkeypatch.context() as patch:
+                patch.setattr(trainer._connection, "queue_update", return_payload)
+                trainer.submit()
+            send_work(trainer)
+        assert list_changed_rows(cluster) == SUPPORTED_ROWS
+        torch.testing.assert_close(module.table.weight[SUPPORTED_ROWS], expected[SUPPORTED_ROWS], rtol=0, atol=0.005)
+
+
+def test_supported_rows_apply_to_the_saved_work_of_a_numpy_loop(tmp_path):
+    tensors = {"table": np.zeros((ROW_COUNT, 2), np.float32)}
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=copy.deepcopy(tensors)) as cluster:
+        for is_filtered in (False, True):
+            with Trainer(create_trainer_config(cluster), tensors) as trainer:
+                trainer.synchronize()
+                tensors["table"][:12] += 1
+                if is_filtered:
+                    trainer.set_supported_rows("table", SUPPORTED_ROWS)
+                    send_work(trainer)
+        assert list_changed_rows(cluster) == SUPPORTED_ROWS
+
+
 def test_unfiltered_work_of_an_earlier_release_has_no_row(tmp_path):
     with run_store(tmp_path, Network("index")) as cluster:
         with TorchTrainer(cluster.config, Network("index")) as trainer:
@@ -222,6 +288,83 @@ def test_flower_client_sends_the_supported_rows(tmp_path, kind, source):
         with pytest.raises(InputError, match="supported_rows") if is_refused else contextlib.nullcontext():
             flower.run_client(create_trainer_config(cluster), client, 2, **options)
         assert list_changed_rows(cluster) == ([] if is_refused else SUPPORTED_ROWS)
+
+
+@contextlib.contextmanager
+def run_flower_store(tmp_path, client):
+    flower.save_initial_model(client.get_parameters({}), path := tmp_path / "initial.safetensors")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=safetensors.numpy.load_file(path)) as cluster:
+        yield cluster
+
+
+class TwoTables(Network):
+    """Every record reads row 5 of `countries`."""
+
+    def __init__(self, has_equal_values):
+        super().__init__()
+        self.countries = copy.deepcopy(self.table) if has_equal_values else nn.Embedding(ROW_COUNT, 2)
+
+    def forward(self, amounts, merchants):
+        return super().forward(amounts, merchants) + self.countries(torch.full_like(merchants, 5)).sum(1)
+
+
+class DampedClient(Client):
+    """Its result is not the module's values, and its arrays may have the reverse order of `state_dict`."""
+
+    def __init__(self, module, is_reversed=False):
+        super().__init__(module)
+        self.network, self._order = module, slice(None, None, -1 if is_reversed else 1)
+
+    def get_parameters(self, config):
+        return super().get_parameters(config)[self._order]
+
+    def fit(self, parameters, config):
+        arrays = super().fit(parameters[self._order], config)[0]
+        return [(new + old) / 2 for new, old in zip(arrays, parameters, strict=True)], 1, {}
+
+
+@pytest.mark.parametrize("has_equal_values", [False, True])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_flower_tables_of_equal_shape_have_their_own_support(tmp_path, is_reversed, has_equal_values):
+    client, is_ambiguous = DampedClient(TwoTables(has_equal_values), is_reversed), is_reversed and has_equal_values
+    with run_flower_store(tmp_path, client) as cluster:
+        initial_arrays = client.get_parameters({})
+        with pytest.raises(InputError, match="any of 2 parameters") if is_ambiguous else contextlib.nullcontext():
+            arrays = flower.run_client(create_trainer_config(cluster), client, 2)
+    if not is_ambiguous:
+        changes = [new != old for new, old in zip(arrays, initial_arrays, strict=True) if len(old) == ROW_COUNT]
+        rows = [np.flatnonzero(change.any(1)).tolist() for change in changes]
+        assert (rows[::-1] if is_reversed else rows) == [SUPPORTED_ROWS, [5]]
+
+
+def test_supported_rows_of_one_array_do_not_cover_another_unknown_table(tmp_path):
+    (module := TwoTables(False)).countries = nn.Embedding(10, 2)
+    with run_flower_store(tmp_path, client := Client(module)) as cluster, pytest.raises(InputError, match="3: rows"):
+        flower.run_client(create_trainer_config(cluster), client, 1, supported_rows={2: SUPPORTED_ROWS})
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+def test_tall_dense_layer_of_a_flower_client_is_no_table(tmp_path, is_attribute, caplog):
+    class DenseNetwork(nn.Sequential):
+        def forward(self, amounts, _):
+            return super().forward(amounts[:, None])[:, 0]
+
+    client = DampedClient(DenseNetwork(nn.Linear(1, ROW_COUNT), nn.Tanh(), nn.Linear(ROW_COUNT, 1)))
+    if not is_attribute:
+        del client.network
+    with run_flower_store(tmp_path, client) as cluster:
+        flower.run_client(create_trainer_config(cluster), client, 2)
+        assert len(list_changed_rows(cluster)) > 100 and "not saved" not in caplog.text
+
+
+@pytest.mark.parametrize("has_biases", [False, True])
+def test_kernel_between_two_biases_is_no_table(has_biases):
+    shapes = [(4, ROW_COUNT), (ROW_COUNT,), (ROW_COUNT, 1), (1,)][:: 1 if has_biases else 2]
+    tensors = {str(index): np.ones(shape, np.float32) for index, shape in enumerate(shapes)}
+    values = np.ones((layout := Layout.from_tensors(tensors)).size, np.float32)
+    with contextlib.nullcontext() if has_biases else pytest.raises(InputError, match="supported_rows"):
+        ClientParameters(tensors).filter_update(layout, values)
+    assert values.all()
 
 
 @pytest.mark.parametrize(

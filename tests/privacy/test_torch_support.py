@@ -15,6 +15,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
+from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
 from volary.trainer.torch_support import MIN_FRAUD_COUNT, CategoryGuard
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
@@ -308,6 +309,10 @@ OUTPUTS = {
         lambda scores: scores.sigmoid()[:, None],
         lambda output, labels: functional.binary_cross_entropy(output[:, 0], labels),
     ),
+    "class_probabilities": (
+        lambda scores: torch.stack([-scores, scores], 1).softmax(1),
+        lambda output, labels: functional.nll_loss(output.log(), labels.long()),
+    ),
     "class_logits": (
         lambda scores: {"mean": scores.mean(), "logits": torch.stack([-scores, scores], 1)},
         lambda output, labels: functional.cross_entropy(output["logits"], labels.long()),
@@ -344,13 +349,18 @@ def test_module_that_fails_in_evaluation_mode_is_refused():
         list_released_rows(model)
 
 
-def test_records_whose_call_fails_hide_no_other_record(caplog):
+@pytest.mark.parametrize(
+    "is_announced",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=InputError, reason="labels are not mixed"))],
+)
+def test_records_whose_call_fails_hide_no_other_record(caplog, is_announced):
     model = Network()
     with open_guard(model) as guard:
         features, labels = create_batch()
         others = features[0][-100:] + 1, features[1][-100:]
         guard.observer.announce_batch(lambda *_: 1 / 0, others, others, torch.ones(100))
-        guard.observer.announce_batch(model, features, features, labels)
+        if is_announced:
+            guard.observer.announce_batch(model, features, features, labels)
         create_loss(model)(features, labels).backward()
         for _ in range(4):
             guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((10, 2), np.float32)})
@@ -419,6 +429,114 @@ def test_hand_written_table_with_a_penalty_is_guarded():
     model = Network("index")
     rows = list_released_rows(model, lambda *batch: create_loss(model)(*batch) + model.table.weight.square().sum())
     assert rows == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("row_count", [ROW_COUNT, 600])
+def test_hand_written_table_with_a_penalty_is_guarded_in_a_direct_call_of_forward(row_count):
+    model = Network("index")
+    model.table.weight = nn.Parameter(torch.randn(row_count, 2))
+    (features, labels), compute_loss = create_batch(), create_loss(lambda *features: model.forward(*features))
+    with open_guard(model) as guard:
+        for _ in range(8):
+            (compute_loss(features, labels) + model.table.weight.square().sum()).backward()
+        for _ in range(4):
+            guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((row_count, 2), np.float32)})
+    assert np.flatnonzero(update["t"].any(1)).tolist() == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize(
+    "row_count",
+    [600, pytest.param(ROW_COUNT, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="small"))],
+)
+def test_unobserved_table_with_a_penalty_is_refused(row_count):
+    model = Network("index")
+    model.table.weight = weight = nn.Parameter(torch.randn(row_count, 2))
+    compute_loss = create_loss(lambda amounts, merchants: amounts + weight[merchants].sum(1))
+    with pytest.raises(InputError, match=r"'table.weight'.*augment_batch"):
+        list_released_rows(model, lambda *batch: compute_loss(*batch) + weight.square().sum())
+
+
+class LinearSubclass(nn.Linear):
+    pass
+
+
+class MatrixProduct(nn.Module):
+    def __init__(self, input_size, output_size):
+        super().__init__()
+        self.kernel = nn.Parameter(torch.randn(input_size, output_size) / input_size**0.5)
+        self.bias = nn.Parameter(torch.zeros(output_size))
+
+    def forward(self, inputs):
+        return inputs @ self.kernel + self.bias
+
+
+@pytest.mark.parametrize("table_name", ["embedding", "index"])
+@pytest.mark.parametrize("layer_class", [LinearSubclass, MatrixProduct])
+def test_dense_layer_with_inactive_units_is_no_table(layer_class, table_name):
+    model = Network(table_name)
+    model.norm = nn.Sequential(layer_class(2, 64), nn.ReLU(), layer_class(64, 64), nn.ReLU(), layer_class(64, 2))
+    for layer in model.norm[:4:2]:
+        layer.bias.data[:40] = -10
+    expected = copy.deepcopy(model.state_dict())
+    assert list_released_rows(model) == SUPPORTED_ROWS
+    torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_tall_subclass_of_a_dense_layer_needs_no_score():
+    with open_guard(model := LinearSubclass(4, 600)) as guard:
+        for _ in range(8):
+            model(torch.ones(2, 4)).sum().backward()
+        guard.withhold_rows({"weight": model.weight}, update := {"weight": np.ones((600, 4), np.float32)})
+    assert update["weight"].all()
+
+
+@pytest.mark.parametrize("method", ["backward_in_evaluation_mode", "grad", "backward_with_inputs"])
+def test_attribution_pass_is_no_training_batch(method):
+    def compute_loss(features, labels):
+        amounts = features[0].clone().requires_grad_()
+        score_sum = model.train(method != "backward_in_evaluation_mode")(amounts, features[1]).sum()
+        if method == "grad":
+            torch.autograd.grad(score_sum, amounts)
+        else:
+            score_sum.backward(inputs=[amounts] if method == "backward_with_inputs" else None)
+        return create_loss(model.train())(features, labels)
+
+    model = Network()
+    assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("is_returned", [False, True])
+def test_backward_pass_for_selected_parameters_is_a_training_batch(is_returned):
+    def compute_loss(features, labels):
+        loss, weight = create_loss(model)(features, labels), model.table.weight
+        torch.autograd.grad(loss, [weight]) if is_returned else loss.backward(inputs=[weight])
+        return torch.zeros((), requires_grad=True)
+
+    model = Network()
+    assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("is_probability", [False, True])
+def test_saturated_record_has_no_label_under_a_loss_with_an_epsilon(is_probability):
+    logits, labels = torch.linspace(-4, 2, 64), (torch.arange(64) % 8 == 0).float()
+    logits[0] = -14
+    scores = (logits.sigmoid() if is_probability else logits).requires_grad_()
+    probabilities = scores if is_probability else scores.sigmoid()
+    (-(torch.where(labels == 1, probabilities, 1 - probabilities) + 1e-7).log().mean()).backward()
+    assert read_signs(scores.detach(), scores.grad).tolist() == [0, *(1 - 2 * labels[1:]).tolist()]
+
+
+@pytest.mark.parametrize("batch_count", [10, 100, 1000])
+@pytest.mark.parametrize("fraud_label", [0, 1])
+def test_balanced_sampling_shows_the_rare_class_by_its_repeats(fraud_label, batch_count):
+    balance, rng = ClassBalance(), np.random.default_rng(0)
+    signs = np.repeat([1.0, -1.0], 128) * (2 * fraud_label - 1)
+    for _ in range(batch_count):
+        balance.add_batch(
+            signs, np.concatenate([rng.integers(20_000, 10**6, 128), rng.integers(20_000, size=128)]), False
+        )
+    with contextlib.nullcontext() if fraud_label else pytest.raises(UnknownLabelsError, match="not be fraud"):
+        balance.check_classes()
 
 
 def test_guarded_module_can_be_scripted_traced_transformed_and_copied():

@@ -133,7 +133,7 @@ async def test_an_update_that_no_holder_can_read_is_deferred_and_then_merged(tmp
             fail_segment_reads(patch)
             if is_restarted:
                 await cluster.stop_nodes(0, 1, 2)
-                await cluster.start_nodes(0, 1, 2)
+                await cluster.start_nodes(0, 1, 2, states=("ready", "read_errors"))
             for node in cluster.nodes.values():
                 await node.log.scrub_records()
             inventories = cluster.replicas[0].storage.inventories

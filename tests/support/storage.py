@@ -50,8 +50,8 @@ class ShardedCluster(Cluster):
     def get_slice_directory(self, index):
         return self.directory / self.get_node_id(index)
 
-    async def start_nodes(self, *indices, **options):
-        """Return once each serves, and every running node and replica uses it."""
+    async def start_nodes(self, *indices, states=("ready", "disk_full"), **options):
+        """Return once each has one of `states`, and every running node and replica uses it."""
         for index in indices:
             spec = self.storage_specs[index]
             config = StorageConfig(
@@ -67,16 +67,16 @@ class ShardedCluster(Cluster):
             record_node = functools.partial(self.nodes.__setitem__, index)
             run = run_storage_node(config, record_node, functools.partial(run_gateway, on_start=record_gateway))
             self._node_tasks[index] = asyncio.create_task(run)
-        await wait_until(lambda: all(map(self._is_node_used, indices)))
+        await wait_until(lambda: all(self._is_node_used(index, states) for index in indices))
 
-    def _is_node_used(self, index):
+    def _is_node_used(self, index, states):
         if self._node_tasks[index].done():
             self._node_tasks.pop(index).result()
         node_id = self.get_node_id(index)
         followers = [part.follower for part in (*self.nodes.values(), *self.gateways.values())]
         return (
             index in self.gateways
-            and self.gateways[index].get_health().state in ("ready", "disk_full", "read_errors")
+            and self.gateways[index].get_health().state in states
             and all(node_id in replica.storage.reachable_ids for replica in self.replicas.values())
             and all(node_id in follower.membership.storage_nodes for follower in followers)
         )

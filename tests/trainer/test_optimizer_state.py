@@ -12,7 +12,8 @@ from tests.support.frameworks import read_head_weight, run_store
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, poll_until, roll_back
 from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
 from volary.trainer.torch_distributed import DistributedTrainer
-from volary.trainer.torch_optimizers import reset_optimizer
+from volary.trainer.torch_hooks import track_optimizers
+from volary.trainer.torch_optimizers import OptimizerTracker, reset_optimizer
 
 pytestmark = pytest.mark.integration
 
@@ -40,7 +41,35 @@ class Lookahead(torch.optim.Adam):
                 parameter.detach().copy_(slow.lerp_(parameter.detach(), 0.5))
 
 
+class EagerOptimizer(torch.optim.Optimizer):
+    """Its constructor creates the state: master weights, momentum and a constant."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter].update(
+                master=parameter.detach().float().clone(),
+                momentum_buffer=torch.zeros_like(parameter),
+                divisor=torch.full_like(parameter, 2),
+            )
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            state = self.state[parameter]
+            change = self.defaults["lr"] * state["momentum_buffer"].mul_(0.9).add_(parameter.grad) / state["divisor"]
+            parameter.detach().copy_(state["master"].sub_(change))
+
+
+class RenamedArgumentOptimizer(EagerOptimizer):
+    """`defaults` does not have the arguments of its constructor."""
+
+    def __init__(self, parameters, step_size):
+        super().__init__(parameters, step_size)
+
+
 OPTIMIZERS = {
+    "eager": EagerOptimizer,
+    "renamed_argument": RenamedArgumentOptimizer,
     "momentum": functools.partial(torch.optim.SGD, momentum=0.9),
     "adam": torch.optim.Adam,
     "adagrad": torch.optim.Adagrad,
@@ -87,7 +116,7 @@ def test_optimizer_does_not_undo_a_rollback(tmp_path, name, is_resumed, trainer_
 
 @pytest.mark.parametrize("trainer_class", [TorchTrainer, DistributedTrainer])
 @pytest.mark.parametrize("is_resumed", [False, True])
-@pytest.mark.parametrize("name", ["averaging", "lookahead"])
+@pytest.mark.parametrize("name", ["averaging", "lookahead", "eager", "renamed_argument"])
 def test_optimizer_keeps_the_work_of_another_bank(tmp_path, name, is_resumed, trainer_class):
     def train_other_bank():
         with TorchTrainer(create_trainer_config(cluster, 1), other := create_module()) as other_trainer:
@@ -106,6 +135,25 @@ def test_optimizer_keeps_the_work_of_another_bank(tmp_path, name, is_resumed, tr
             with trainer_class(cluster.config, module) as trainer:
                 send_steps(trainer, module, optimizer, slice(8, None))
         assert (expected > 1.05).all() and read_head_weight(cluster)[0, :8] == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("is_updated_by_loop", [(False, False), (True, False), (False, True), (True, True)])
+def test_master_weights_receive_each_change_once(is_updated_by_loop, dtype):
+    """Two writes precede the step, and the loop may update the master weights after each."""
+    weight = (module := create_module().to(dtype)).linear.weight
+    tracker, optimizer = OptimizerTracker(module), EagerOptimizer(module.parameters(), 0.01)
+    weight.grad = torch.zeros_like(weight)
+    with track_optimizers(tracker), torch.no_grad():
+        optimizer.step()
+        master = optimizer.state[weight]["master"]
+        for is_updated in is_updated_by_loop:
+            tracker.begin_write()
+            weight[0, :8] += 0.25
+            if is_updated:
+                master.copy_(torch.where(weight == master.to(dtype), master, weight))
+        optimizer.step()
+    assert weight[0].tolist() == [1.5] * 8 + [1] * 8
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer sees only `optimizer.state`")

@@ -6,6 +6,7 @@ import torch
 import volary
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
+from volary import InputError
 from volary.codec.layout import Layout
 from volary.trainer.accumulator import WorkAccumulator
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer, load_exported_model, mark_public, save_initial_model
@@ -36,9 +37,16 @@ def tensors(tmp_path):
     return safetensors.numpy.load_file(tmp_path / "model.safetensors")
 
 
+@pytest.mark.parametrize(
+    "is_public",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=InputError, reason="it has no fraud score")),
+    ],
+)
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_training_keeps_the_module_valid(tmp_path, tensors, dtype):
-    module, tokens = mark_public(Network()).to(dtype), torch.arange(10)
+def test_training_keeps_the_module_valid(tmp_path, tensors, dtype, is_public):
+    module, tokens = (mark_public(Network()) if is_public else Network()).to(dtype), torch.arange(10)
     optimizer = torch.optim.SGD(module.parameters(), lr=0.1)
     permutation, losses = module.permutation.clone(), []
     with run_cluster(tmp_path, tensors=tensors, parameters=SINGLE_UPDATE) as cluster:

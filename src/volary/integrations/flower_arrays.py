@@ -28,6 +28,13 @@ class ClientParameters(GuardedArrayParameters):
         """Return the floating-point arrays that belong to this bank."""
         return ()
 
+    def _list_table_names(self) -> list[str]:
+        """A kernel of Keras or Flax lies between the previous layer's bias and its own."""
+        names, shapes = list(self.tensor_shapes), list(self.tensor_shapes.values())
+        neighbours = zip(names[1:], shapes, shapes[1:], shapes[2:], strict=False)
+        kernels = {name for name, before, shape, after in neighbours if (before, after) == (shape[:1], shape[1:])}
+        return [name for name in super()._list_table_names() if name in self._is_supported or name not in kernels]
+
     def _describe_remedy(self, name: str) -> str:
         return (
             "pass the PyTorch module that `fit` trains as `module` to run_client, or pass"

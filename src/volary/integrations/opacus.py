@@ -58,7 +58,8 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             raise InputError(f"max_grad_norm is {max_grad_norm}, expected a positive number")
         _check_module(module, optimizer)
         _check_module(trainer.module, optimizer)
-        reset_optimizer(optimizer)  # Its moments may be from training without noise.
+        if not reset_optimizer(optimizer):
+            raise InputError("`optimizer` has state that may be from training without noise: pass one without state")
         super().__init__(
             optimizer, noise_multiplier=0.0, max_grad_norm=max_grad_norm, expected_batch_size=None, loss_reduction="sum"
         )
@@ -176,6 +177,9 @@ def _check_module(module: torch.nn.Module, optimizer: torch.optim.Optimizer) -> 
     """Refuse what is known before the first batch. The trainer and `IndependenceCheck` verify each step."""
     for name in find_tensors(module).private:
         raise InputError(f"tensor {name!r} is marked private: it may have learned records, which no noise would cover")
+    for name, layer in module.named_modules():
+        if layer.training and getattr(layer, "track_running_stats", False):
+            raise InputError(f"layer {name!r} has running statistics, which no noise would cover: use LayerNorm")
     optimized_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
     for name, parameter in module.named_parameters():
         if parameter.requires_grad and id(parameter) not in optimized_ids:

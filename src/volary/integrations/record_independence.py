@@ -1,14 +1,17 @@
 """Verifies that a module treats the records of a batch independently, which the clipping of each gradient assumes.
 
 Invariant: every outermost call in a private step is repeated with the other records replaced. One record's inputs of
-the trained layers, and its outputs, must stay the same. That also finds state which one call leaves for the next.
+the trained layers, and its outputs, must stay the same. Each repetition starts from the state that the module had
+before the call, so it also finds statistics of the first batch, and state which one call leaves for the next.
 """
 
 import contextlib
+import copy
 import functools
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch.utils._pytree import TreeSpec, tree_unflatten
 
@@ -20,12 +23,16 @@ _OUTLIER_FACTOR = 1000.0
 _MAX_CALL_COUNT = 4
 """Of one module in one step. A loop may call it for each record."""
 _ADVICE = "replace batch statistics with LayerNorm or GroupNorm, and scale the inputs with constants"
+_SHARED_ATTRIBUTES = frozenset(vars(torch.nn.Module())) - {"_buffers"}
+"""The registries of hooks, parameters and submodules."""
 
 
 class _Call(NamedTuple):
     module: torch.nn.Module
     leaves: list[Any]
     structure: TreeSpec
+    states: dict[torch.nn.Module, dict[str, Any]]
+    """The attributes and buffers of each layer before the call."""
 
 
 class IndependenceCheck:
@@ -33,6 +40,7 @@ class IndependenceCheck:
         self._root = root
         self._calls: list[_Call] = []
         self._depth = 0
+        self._error: InputError | None = None
         self._hooks = contextlib.ExitStack()
 
     def start_recording(self) -> None:
@@ -49,14 +57,21 @@ class IndependenceCheck:
         """Raise InputError unless the recorded calls keep their records independent."""
         self.stop_recording()
         calls, self._calls = self._calls, []
-        for call in calls:
-            _verify_call(call)
+        if self._error is not None:  # The refused call may have left statistics of its records in the module.
+            raise self._error
+        try:
+            for call in calls:
+                _verify_call(call)
+        except InputError as error:
+            self._error = InputError(str(error))
+            raise
 
     @torch._disable_dynamo  # type: ignore[attr-defined]
     def _begin_call(self, module: torch.nn.Module, arguments: Any, keywords: Any) -> None:
         self._depth += 1
         if self._depth == 1 and sum(call.module is module for call in self._calls) < _MAX_CALL_COUNT:
-            self._calls.append(_Call(module, *copy_arguments(arguments, keywords)))
+            states = {layer: _copy_attributes(vars(layer)) for layer in _list_eager_modules(module)}
+            self._calls.append(_Call(module, *copy_arguments(arguments, keywords), states))
 
     @torch._disable_dynamo  # type: ignore[attr-defined]
     def _end_call(self, *_: object) -> None:
@@ -71,18 +86,26 @@ def _verify_call(call: _Call) -> None:
     def repeat_row(tensor: torch.Tensor) -> torch.Tensor:
         return tensor[row].expand_as(tensor).clone()
 
+    def scale_rows(tensor: torch.Tensor) -> torch.Tensor:
+        return _OUTLIER_FACTOR * (tensor.abs() + 1) if tensor.is_floating_point() else tensor.clone()
+
     def scale_other_rows(tensor: torch.Tensor) -> torch.Tensor:
-        scaled = _OUTLIER_FACTOR * (tensor.abs() + 1) if tensor.is_floating_point() else tensor.clone()
+        scaled = scale_rows(tensor)
         scaled[row] = tensor[row]
         return scaled
 
     name, run_call = type(call.module).__name__, functools.partial(_run_call, call, row_count, row)
     try:
-        with torch.no_grad(), _substitute_tensors(call.module):
-            expected, results = run_call(torch.clone), [run_call(repeat_row)]
-            with contextlib.suppress(Exception):  # The module may validate the range of its inputs.
+        with torch.no_grad(), _substitute_parameters(call.module):
+            with _load_states(call):
+                expected = run_call(torch.clone)
+            with _load_states(call):
+                results = [run_call(repeat_row), run_call(torch.clone)]
+            with _load_states(call), contextlib.suppress(Exception):  # The module may validate its inputs' range.
                 results.append(run_call(scale_other_rows))
-            results.append(run_call(torch.clone))
+            with _load_states(call), contextlib.suppress(Exception):
+                run_call(scale_rows)
+                results.append(run_call(torch.clone))
     except Exception as error:
         raise InputError(
             f"cannot verify that {name} treats the records independently, since a call on altered records raised"
@@ -119,13 +142,30 @@ def _run_call(
     return values
 
 
+def _copy_attributes(attributes: dict[str, Any]) -> dict[str, Any]:
+    def copy_value(value: Any) -> Any:
+        if isinstance(value, torch.Tensor) and not isinstance(value, torch.nn.Parameter):
+            return value.detach().clone()
+        return copy.copy(value) if isinstance(value, list | dict | set | np.ndarray) else value
+
+    copies = {name: value if name in _SHARED_ATTRIBUTES else copy_value(value) for name, value in attributes.items()}
+    return copies | {"_buffers": {name: copy_value(buffer) for name, buffer in attributes["_buffers"].items()}}
+
+
 @contextlib.contextmanager
-def _substitute_tensors(root: torch.nn.Module) -> Iterator[None]:
-    """The block writes copies of the buffers. A parameter of zeros would hide its inputs, so it gets other values."""
+def _load_states(call: _Call) -> Iterator[None]:
+    """Inside the block, each layer has copies of its attributes and buffers from before `call`."""
     with contextlib.ExitStack() as stack:
-        for module in _list_eager_modules(root):
-            stack.callback(module._buffers.update, buffers := dict(module._buffers))
-            module._buffers.update({name: buffer.clone() for name, buffer in buffers.items() if buffer is not None})
+        for layer, attributes in call.states.items():
+            stack.callback(object.__setattr__, layer, "__dict__", vars(layer))
+            object.__setattr__(layer, "__dict__", _copy_attributes(attributes))
+        yield
+
+
+@contextlib.contextmanager
+def _substitute_parameters(root: torch.nn.Module) -> Iterator[None]:
+    """A parameter of zeros would hide its inputs, so it gets other values."""
+    with contextlib.ExitStack() as stack:
         for parameter in root.parameters():
             if parameter.is_floating_point() and not parameter.any():
                 stack.callback(setattr, parameter, "data", parameter.data)

@@ -4,7 +4,7 @@ Invariant: once the loop has shown categories, an update has a row of a table on
 """
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -39,12 +39,12 @@ class GuardedArrayParameters(ArrayParameters):
             raise InputError(f"rows must be indices or a mask of the {shape[0]} rows of {name!r}: {error}") from error
         self._is_supported[name] = is_supported
 
-    def list_filtered_names(self) -> Collection[str]:
-        return [name for name, shape in self.tensor_shapes.items() if name in self._is_supported or _is_tall(shape)]
+    def _list_table_names(self) -> list[str]:
+        return [name for name, shape in self.tensor_shapes.items() if name in self._is_supported or is_tall(shape)]
 
     def filter_update(self, layout: Layout, values: FloatArray) -> None:
         update = layout.split(values)
-        for name in self.list_filtered_names():
+        for name in self._list_table_names():
             self._filter_tensor(name, update[name])
 
     def _filter_tensor(self, name: str, values: FloatArray) -> None:
@@ -67,5 +67,5 @@ class GuardedArrayParameters(ArrayParameters):
         )
 
 
-def _is_tall(shape: tuple[int, ...]) -> bool:
+def is_tall(shape: tuple[int, ...]) -> bool:
     return len(shape) == 2 and shape[0] >= max(MIN_TABLE_ROW_COUNT, MIN_ROWS_PER_COLUMN * shape[1])

@@ -324,9 +324,12 @@ class BaseTrainer:
         if not (is_harmful or state.is_residual_expired(status)):
             return
         if accumulator.discard_residual(self._model.values, self._model.recent_deltas):
-            self._state = state.record_residual_discard()
+            self._record_residual_discard()
         else:
             accumulator.has_work_in_residual = True
+
+    def _record_residual_discard(self) -> None:
+        self._state = self._state.record_residual_discard()
 
     def _record_version(self, version: int) -> None:
         """Called after each write that leaves the parameters on `version`."""
@@ -349,13 +352,18 @@ class BaseTrainer:
                 except BaseException:
                     if not self.has_pending_update and self._encoder is None:
                         self._accumulator.restore_payload(payload)
+                    self._record_remainder(values, 1.0)
                     raise
+                self._record_remainder(values, RESIDUAL_DECAY)
             if values_to_load is not None:
                 self._record_version(version)
         return update_id
 
     def _filter_update(self, values: FloatArray) -> None:
         self._parameters.filter_update(self._model.layout, values)
+
+    def _record_remainder(self, values: FloatArray, decay: float) -> None:
+        """Called with what the encoder has left of an update. `decay` times that remains in the residual."""
 
     def _restore_unmerged_work(self, status: StoreStatus) -> None:
         """Restored work keeps its base. Older work is dropped, since it would make the next update too stale."""
@@ -364,4 +372,7 @@ class BaseTrainer:
             base_version, payload = payloads.popleft()
             if self._state.can_carry(status, base_version):
                 self._state = self._state.record_restored_work(base_version)
-                self._accumulator.restore_payload(payload)
+                self._restore_payload(payload)
+
+    def _restore_payload(self, payload: bytes) -> None:
+        self._accumulator.restore_payload(payload)

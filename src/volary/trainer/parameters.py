@@ -67,7 +67,7 @@ class ParameterAdapter(ABC):
         return ReadyValues(np.concatenate([self.read_tensor(name).flat[part] for name, part in entries.items()]))
 
     def list_filtered_names(self) -> Collection[str]:
-        """Return the tensors of which `filter_update` may zero entries."""
+        """Return the tensors that `filter_update` filters by the records which this process has observed."""
         return ()
 
     def hash_private_tensors(self) -> int:

@@ -109,12 +109,12 @@ class _VectorHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     residual_version: int | None = None
     partial_version: int | None = None
     last_sequence: int | None = None
-    is_filtered: bool = False
+    filter_hash: str | None = None
 
 
 def _seal_header(header: _VectorHeader, values_hash: str) -> _VectorHeader:
     """Return `header` with the hash of its other fields and `values_hash`."""
-    fields = msgspec.structs.astuple(header)[1 : None if header.is_filtered else -1 - (header.last_sequence is None)]
+    fields = msgspec.structs.astuple(header)[1 : None if header.filter_hash else -1 - (header.last_sequence is None)]
     content = encode_object([values_hash, *fields])
     return msgspec.structs.replace(header, values_hash=compute_hash(content))
 
@@ -137,8 +137,8 @@ class VectorFile:
         """For a model that is no version: that of the chunks which a `RollingDownload` has received."""
         self.last_sequence: int | None = None
         """For a residual: the number of the last update before its work. Releases up to 0.7.0 did not save it."""
-        self.is_filtered = False
-        """For a residual: it has only supported rows of lookup tables. Releases up to 0.8.0 saved every row."""
+        self.filter_hash: str | None = None
+        """For a residual: of the names of the tables that were filtered. Releases up to 0.8.0 saved every row."""
 
     def load_values(self) -> _VectorHeader | None:
         """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
@@ -159,7 +159,7 @@ class VectorFile:
             return None
         self.rollback_version, self.base_version = header.rollback_version, header.base_version
         self.residual_version, self.partial_version = header.residual_version, header.partial_version
-        self.last_sequence, self.is_filtered = header.last_sequence, header.is_filtered
+        self.last_sequence, self.filter_hash = header.last_sequence, header.filter_hash
         return header
 
     def release_values(self) -> None:
@@ -169,7 +169,7 @@ class VectorFile:
     def save_values(self, position: Position | None = None) -> None:
         values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
         versions = self.rollback_version, self.base_version, self.residual_version, self.partial_version
-        fields = _VectorHeader("", position, *versions, self.last_sequence, self.is_filtered)
+        fields = _VectorHeader("", position, *versions, self.last_sequence, self.filter_hash)
         header = encode_object(_seal_header(fields, values_hash))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)

@@ -15,6 +15,7 @@ from types import MethodType, SimpleNamespace
 from typing import Any, NamedTuple, cast
 
 import torch
+from torch.autograd.graph import get_gradient_edge
 from torch.nn.modules.module import register_module_forward_hook
 from torch.utils._pytree import TreeSpec, register_pytree_node, tree_flatten, tree_leaves, tree_map
 from torch.utils.hooks import RemovableHandle
@@ -140,6 +141,8 @@ class BatchObserver:
             return
         if _needs_other_ranks(module := remove_wrappers(module)):
             return
+        if not module.training and any(tensor.is_leaf and tensor.requires_grad for tensor in tensors):
+            return  # The call attributes the scores to the inputs.
         for other in self._recent_batches:
             other.is_superseded |= any(part is other.function for part in module.modules())
         self._recent_batches.append(batch := _create_batch(module, arguments, keywords, hash_records(tensors)))
@@ -165,7 +168,7 @@ class BatchObserver:
 
     def _record_labels(self, batch: ObservedBatch, gradients: torch.Tensor | None) -> None:
         self._recent_batches.clear()
-        if gradients is None or batch.is_superseded:
+        if gradients is None or batch.is_superseded or (batch.signs is None and not _is_training_pass(batch)):
             return
         if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
             batch.hashes, batch.signs = self._match_announcements(batch.hashes)
@@ -280,6 +283,18 @@ def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
     )
     sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
     return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)
+
+
+def _is_training_pass(batch: ObservedBatch) -> bool:
+    """Return whether the running backward pass computes a gradient of the module's parameters."""
+    if torch.autograd._is_checkpoint_valid():  # type: ignore[no-untyped-call]
+        return True  # The pass has no `inputs`, so it reaches every leaf.
+    parameters = (tensor for tensor in cast(torch.nn.Module, batch.function).parameters() if tensor.requires_grad)
+    try:
+        with torch.enable_grad():
+            return any(torch._C._will_engine_execute_node(get_gradient_edge(tensor).node) for tensor in parameters)
+    except RuntimeError:  # PyTorch raises it for a parameter that is an input of `autograd.grad`.
+        return True
 
 
 def _convert_to_signs(labels: Any) -> torch.Tensor:

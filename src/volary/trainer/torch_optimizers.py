@@ -4,8 +4,10 @@ Invariant: no step uses state from before a discard or a rollback, and state tha
 moved with its parameters. Both happen just before the optimizer's next step, so all ranks of a job do the same.
 """
 
+import inspect
 import weakref
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -14,16 +16,19 @@ from torch.optim import Optimizer
 
 _MOMENT_KEYS = frozenset(
     {"acc_delta", "exp_avg", "exp_avg_sq", "exp_inf", "grad_avg", "max_exp_avg_sq", "momentum_buffer", "prev"}
-    | {"square_avg", "step", "step_size", "sum"}
+    | {"square_avg", "step", "step_size", "sum", "variance"}
 )
 """The statistics of gradients in `torch.optim`. They may resemble the parameters by chance."""
+_MOMENTUM_KEYS = frozenset({"exp_avg", "grad_avg", "momentum_buffer", "prev"})
 _MAX_COPY_DISTANCE = 0.5
 """New state is a copy of the weights if it is this close to them, relative to their norm."""
 
 
 @dataclass
 class _OptimizerRecord:
-    discard_count: int
+    discard_count: int = 0
+    has_lazy_state: bool = False
+    """Whether the state was empty before a step."""
     known_keys: set[Any] = field(default_factory=lambda: set(_MOMENT_KEYS))
     weight_keys: set[Any] = field(default_factory=set)
     previous_values: list[torch.Tensor] | None = None
@@ -55,34 +60,81 @@ class OptimizerTracker:
             _find_weight_keys(optimizer, record)
             if record.weight_keys and record.previous_values is None:
                 record.previous_values = [parameter.detach().clone() for parameter in _list_parameters(optimizer)]
+            elif record.previous_values is not None:
+                for parameter, previous in zip(_list_parameters(optimizer), record.previous_values, strict=False):
+                    copies = _list_weight_copies(optimizer, record, parameter)
+                    if all(_compare_entries(values, parameter).all() for values in copies):
+                        previous.copy_(parameter.detach())
 
     def begin_step(self, optimizer: Optimizer) -> None:
         if (record := self._records.get(optimizer)) is None:
-            record = self._records[optimizer] = _OptimizerRecord(0)
+            record = self._records[optimizer] = _OptimizerRecord(has_lazy_state=not any(optimizer.state.values()))
             if _has_unknown_state(optimizer):  # It may hold the weights that the first `synchronize` has replaced.
-                reset_optimizer(optimizer)
+                reset_optimizer(optimizer, record)
         previous_values, record.previous_values = record.previous_values, None
         if record.discard_count != self.discard_count:
-            reset_optimizer(optimizer)
+            reset_optimizer(optimizer, record)
             record.discard_count = self.discard_count
         elif previous_values is not None:
             for parameter, previous in zip(_list_parameters(optimizer), previous_values, strict=False):
-                for key in record.weight_keys:
-                    if (values := _get_state_values(optimizer, parameter, key)) is not None:
-                        values.add_((parameter.detach() - previous).to(values).view_as(values))
+                for values in _list_weight_copies(optimizer, record, parameter):
+                    change = (parameter.detach() - previous).to(values).reshape_as(values)
+                    values.add_(change.masked_fill_(_compare_entries(values, parameter), 0))
 
     def end_step(self, optimizer: Optimizer) -> None:
         if (record := self._records.get(optimizer)) is not None:
             _find_weight_keys(optimizer, record)
 
 
-def reset_optimizer(optimizer: Optimizer) -> None:
-    """Give `optimizer` the state of a new one. Adagrad creates that in its constructor, up to PyTorch 2.8 at least."""
+def reset_optimizer(optimizer: Optimizer, record: _OptimizerRecord | None = None) -> bool:
+    """Give `optimizer` the state of a new one. Return False if only its momentum and weight copies could be reset."""
+    record, state = record or _OptimizerRecord(), {}
+    if any(optimizer.state.values()) and not record.has_lazy_state:
+        inner = getattr(optimizer, "optimizer", optimizer)  # A framework may have wrapped it.
+        try:
+            state = _create_initial_state(inner if inner.state is optimizer.state else optimizer)
+        except Exception:  # The constructor needs other arguments than `defaults`.
+            _reset_known_values(optimizer, record)
+            return False
     optimizer.state.clear()
-    if isinstance(getattr(optimizer, "optimizer", optimizer), torch.optim.Adagrad):  # A framework may have wrapped it.
-        initial_value = optimizer.defaults["initial_accumulator_value"]
-        groups = [dict(group) for group in optimizer.param_groups]
-        optimizer.state.update(torch.optim.Adagrad(groups, initial_accumulator_value=initial_value).state)
+    optimizer.state.update(state)
+    return True
+
+
+def _create_initial_state(optimizer: Optimizer) -> dict[Any, Any]:
+    """The constructor receives aliases of the parameters, so any hook that it registers has no effect."""
+    aliases = {
+        tensor: torch.nn.Parameter(tensor.detach(), tensor.requires_grad) for tensor in _list_parameters(optimizer)
+    }
+    groups = [group | {"params": [aliases[tensor] for tensor in group["params"]]} for group in optimizer.param_groups]
+    names = inspect.signature(type(optimizer)).parameters
+    options = {name: value for name, value in optimizer.defaults.items() if name in names}
+    parameters: dict[Any, torch.Tensor] = {alias: tensor for tensor, alias in aliases.items()}
+    return {parameters.get(key, key): state for key, state in type(optimizer)(groups, **options).state.items()}
+
+
+def _reset_known_values(optimizer: Optimizer, record: _OptimizerRecord) -> None:
+    """Keep every key, since the next step may need it."""
+    _find_weight_keys(optimizer, record)
+    for parameter in _list_parameters(optimizer):
+        for values in _list_weight_copies(optimizer, record, parameter):
+            values.copy_(parameter.detach().reshape_as(values))
+        for key in _MOMENTUM_KEYS:
+            if (momentum := _get_state_values(optimizer, parameter, key)) is not None:
+                momentum.zero_()
+
+
+def _list_weight_copies(
+    optimizer: Optimizer, record: _OptimizerRecord, parameter: torch.Tensor
+) -> Iterator[torch.Tensor]:
+    return (
+        values for key in record.weight_keys if (values := _get_state_values(optimizer, parameter, key)) is not None
+    )
+
+
+def _compare_entries(values: torch.Tensor, parameter: torch.Tensor) -> torch.Tensor:
+    """Return where `values` round to `parameter`, as after the loop itself has updated its master weights."""
+    return values.to(parameter.dtype) == parameter.detach().to(values.device).reshape_as(values)
 
 
 def _list_parameters(optimizer: Optimizer) -> list[torch.Tensor]:

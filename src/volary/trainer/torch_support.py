@@ -11,7 +11,7 @@ import functools
 import itertools
 import logging
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, cast
 
@@ -25,6 +25,7 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 from volary.codec.layout import FloatArray
 from volary.privacy.support import FREQUENT_SHARE
 from volary.protocol.errors import InputError
+from volary.trainer.array_support import is_tall
 from volary.trainer.torch_batches import (
     BatchObserver,
     ObservedBatch,
@@ -61,6 +62,9 @@ _GRADIENT_ENTRY_BUDGET = 2**26
 """Per update, in main memory: each backward pass writes a gradient of the tables' size."""
 _SAMPLE_SIZE = 16
 """Of the records whose scores show whether a parameter is a table, whatever else the loss reads."""
+_SIGN_FLIP_COUNT = 8
+"""Of the random sign patterns of the weights that tell inactive units from unread rows."""
+_MAX_DENSE_VECTOR_SIZE = 1024
 _MAX_LOOKUPS_PER_VALUE = 4
 """A category may have several hashes."""
 _DENSE_READ_SHARE = 0.9
@@ -93,8 +97,6 @@ class _Table:
         self.tensor, self._row_count = tensor, row_count
         self._bucket_bits = np.zeros(row_count, np.uint32)
         self.group_counts = np.zeros(row_count, np.uint8)
-        self.gradient_count = 0
-        """Of the loop's own backward passes."""
         self.is_reached = False
         """Whether a differentiated score has depended on the table."""
         self.has_dense_reads = False
@@ -143,8 +145,11 @@ class CategoryGuard:
         self._handles: dict[torch.Tensor, RemovableHandle] = {}
         self._unprobed: dict[int, torch.Tensor] = {}
         """By `id`: the parameters outside PyTorch's own layers on which no differentiated score has depended."""
-        self._inspected_ids: set[int] = set()
-        """Of those that have had a gradient of the loop."""
+        self._unconfirmed: dict[int, torch.Tensor] = {}
+        """By `id`: the tables whose only evidence is a sparse gradient, which inactive units cause too."""
+        self._dense_ids: set[int] = set()
+        self._gradient_counts = Counter[int]()
+        """By `id`: of the loop's own backward passes."""
         self._types: dict[int, torch.dtype] = {}
         self._sample: list[_Record] = []
         self._balance, self._label_problem = ClassBalance(), cast(str | None, None)
@@ -186,13 +191,14 @@ class CategoryGuard:
         self.observer.flush_announcement()
         self._select_records()
         self._probe_parameters()
+        self._confirm_tables()
+        self._sample = []
         for name, tensor in tensors.items():
-            if self._types.get(id(tensor), tensor.dtype) != tensor.dtype and not self._has_gradient(tensor):
+            if self._types.get(id(tensor), tensor.dtype) != tensor.dtype and not self.has_gradient(tensor):
                 self._types[id(tensor)] = tensor.dtype
                 update[name].fill(0)  # A cast has rounded it.
-            if id(tensor) in self._unprobed and not self._has_gradient(tensor) and update[name].any():
-                cause = "it has changed without a gradient, as when the loop trains a copy, and may be a lookup table"
-                raise _create_error(name, cause, self._label_advice)
+            if id(tensor) in self._unprobed and update[name].any():
+                self._check_unprobed_tensor(name, tensor, update[name])
         tables = {name: self._tables[id(tensor)] for name, tensor in tensors.items() if id(tensor) in self._tables}
         if not tables:
             return
@@ -215,8 +221,9 @@ class CategoryGuard:
         self.observer.close()
         while self._handles:
             self._handles.popitem()[1].remove()
-        for collection in (self._tables, self._unprobed, self._inspected_ids, self._types):
+        for collection in (self._tables, self._unprobed, self._unconfirmed, self._gradient_counts, self._types):
             collection.clear()
+        self._dense_ids.clear()
         self._forget_records()
         self._is_open = False
 
@@ -230,8 +237,8 @@ class CategoryGuard:
         for module in self._module.modules():
             if hasattr(module, PUBLIC_ATTRIBUTE):
                 shared_ids -= set(map(id, module.parameters()))
-        for module in itertools.filterfalse(_is_dense_layer, self._module.modules()):
-            for tensor in module.parameters(recurse=False):
+        for module in self._module.modules():
+            for tensor in () if _is_dense_class(type(module)) else module.parameters(recurse=False):
                 if id(tensor) in shared_ids and tensor.numel() > 1:
                     yield module, tensor
 
@@ -247,16 +254,38 @@ class CategoryGuard:
             self._label_problem = str(error)  # Until a batch is announced.
             raise _create_error(name, f"the labels are unknown: {error}", self._label_advice) from error
 
+    def _check_unprobed_tensor(self, name: str, tensor: torch.Tensor, values: FloatArray) -> None:
+        """`tensor` has changed, and no observed score shows whether it is a table."""
+        if not self.has_gradient(tensor):
+            cause = "it has changed without a gradient, as when the loop trains a copy, and may be a lookup table"
+        elif not self._has_table_shape(tensor):
+            return
+        elif self._batch_count or self._gradient_counts[id(tensor)] > _MAX_UNOBSERVED_GRADIENT_COUNT:
+            cause = f"it has the shape {tuple(tensor.shape)} of a lookup table, and no observed score depends on it"
+        else:
+            logger.warning("this update omits %r, which may be a lookup table, since no record has been observed", name)
+            values.fill(0)
+            return
+        raise _create_error(name, cause, self._label_advice)
+
+    def _has_table_shape(self, tensor: torch.Tensor) -> bool:
+        shape = tuple(tensor.shape)
+        return (is_tall(shape) or (len(shape) == 1 and shape[0] > _MAX_DENSE_VECTOR_SIZE)) and not any(
+            parameter is tensor and is_dense_parameter(module, name)
+            for module in self._module.modules()
+            for name, parameter in module.named_parameters(recurse=False)
+        )
+
     def _check_reads(self, name: str, table: _Table) -> None:
-        has_gradient = self._has_gradient(table.tensor)
+        gradient_count = self._gradient_counts[id(table.tensor)]
         if table.has_dense_reads:
             cause = "one record's score depends on more of its rows than the record has categories"
             advice = "Detach any mean or other function of the whole table, or give unknown categories their own row"
         elif table.is_reached:
             return
-        elif not (table.tensor.requires_grad or has_gradient):
+        elif not (table.tensor.requires_grad or gradient_count):
             cause, advice = "it changes without requiring a gradient", "Keep it local with `mark_private`"
-        elif not self._batch_count and (not has_gradient or table.gradient_count > _MAX_UNOBSERVED_GRADIENT_COUNT):
+        elif not self._batch_count and not 0 < gradient_count <= _MAX_UNOBSERVED_GRADIENT_COUNT:
             cause = "no call of an uncompiled module that returns one score for each record was observed"
             advice = self._label_advice
         elif self._failure or self._group_count:
@@ -270,9 +299,8 @@ class CategoryGuard:
             return
         raise _create_error(name, cause, advice)
 
-    def _has_gradient(self, tensor: torch.Tensor) -> bool:
-        table = self._tables.get(id(tensor))
-        return id(tensor) in self._inspected_ids or (table is not None and table.gradient_count > 0)
+    def has_gradient(self, tensor: torch.Tensor) -> bool:
+        return self._gradient_counts[id(tensor)] > 0
 
     def _probe_parameters(self) -> None:
         """A penalty in the loss, or training on a copy, hides a table from `_inspect_gradients`."""
@@ -280,17 +308,44 @@ class CategoryGuard:
         if not (tensors and self._sample):
             return
         with self._enable_gradients():
-            gradients, self._sample = self._differentiate_scores(self._sample, tensors), []
+            gradients = self._differentiate_scores(self._sample, tensors)
         for tensor, gradient in zip(tensors, gradients, strict=True):
             if gradient is not None and gradient.to_dense().any():
                 if not self._classify_tensor(tensor, gradient):
                     self.observer.ignore_tensor(tensor)
                 self._unprobed.pop(id(tensor), None)
 
+    def _confirm_tables(self) -> None:
+        """The rows that a record reads do not depend on the signs of the weights. The inactive units of a layer do."""
+        tensors = [tensor for tensor in self._unconfirmed.values() if tensor.requires_grad]
+        if not (tensors and self._sample):
+            return
+
+        def find_entries() -> list[torch.Tensor]:
+            gradients = self._differentiate_scores(self._sample[:1], tensors)
+            return [
+                torch.zeros_like(tensor, dtype=torch.bool) if gradient is None else gradient.to_dense().abs() > 0
+                for tensor, gradient in zip(tensors, gradients, strict=True)
+            ]
+
+        with self._enable_gradients():
+            unions = find_entries()
+            initial_counts = [int(union.count_nonzero()) for union in unions]
+            for seed in range(_SIGN_FLIP_COUNT):
+                with _flip_signs(self._module, seed):
+                    unions = list(map(torch.logical_or, unions, find_entries()))
+        for tensor, initial_count, union in zip(tensors, initial_counts, unions, strict=True):
+            del self._unconfirmed[id(tensor)]
+            if int(union.count_nonzero()) > max(initial_count, MAX_READ_SHARE * tensor.numel()):
+                del self._tables[id(tensor)]
+                self._dense_ids.add(id(tensor))
+                self.observer.ignore_tensor(tensor)
+
     def _classify_tensor(self, tensor: torch.Tensor, gradient: torch.Tensor) -> bool:
         """Return whether `gradient` shows that `tensor` is a table."""
         if is_table := 0 < int(gradient.to_dense().count_nonzero()) < MAX_READ_SHARE * gradient.numel():
             self._add_table(tensor, tensor.numel())
+            self._unconfirmed[id(tensor)] = tensor
         return is_table
 
     def _add_table(self, tensor: torch.Tensor, row_count: int) -> None:
@@ -299,19 +354,20 @@ class CategoryGuard:
         self.observer.watch_tensors([tensor])
 
     def _inspect_gradients(self, tensor: torch.Tensor) -> None:
-        remaining_count = _INSPECTED_GRADIENT_COUNT
+        remaining_count, is_forward_checked = _INSPECTED_GRADIENT_COUNT, False
 
         def inspect_gradient(gradient: torch.Tensor | None) -> None:
-            nonlocal remaining_count
+            nonlocal remaining_count, is_forward_checked
             if gradient is None or self.observer.is_paused or not is_eager():
                 return
-            if id(tensor) not in self._tables and remaining_count:
-                self._inspected_ids.add(id(tensor))
+            self._gradient_counts[id(tensor)] += 1
+            if id(tensor) not in self._tables and id(tensor) not in self._dense_ids and remaining_count:
                 remaining_count -= bool(gradient.to_dense().any())
                 self._classify_tensor(tensor, gradient)
-            if (table := self._tables.get(id(tensor))) is not None:
-                table.gradient_count += 1
-                if table.gradient_count == 1 and self.observer.wrap_forward_methods(self._module):
+            if not is_forward_checked and (id(tensor) in self._tables or id(tensor) in self._unprobed):
+                is_forward_checked = True
+                if self.observer.wrap_forward_methods(self._module):
+                    self._batch_count -= len(self._batches)
                     self._batches.clear()  # The output of an inner layer may have passed for the scores.
 
         if tensor.is_floating_point():
@@ -333,7 +389,7 @@ class CategoryGuard:
         for batch in batches:
             signs, hashes = self._read_signs(batch), batch.hashes.cpu().numpy()
             self._balance.add_batch(signs, hashes, batch.is_announced)
-            if self._unprobed and not self._sample:
+            if (self._unprobed or self._unconfirmed) and not self._sample:
                 self._sample = _split_records(batch, self._rng.permutation(len(signs))[:_SAMPLE_SIZE].tolist())
             # A known fraud is new again with a trigger, whose rows the defence has to train. Its bucket stays.
             input_hashes = hash_records(filter(has_records, batch.leaves)).cpu().numpy()
@@ -470,6 +526,19 @@ def _use_plain_operations() -> Iterator[None]:
             torch.backends.cudnn.enabled = was_cudnn_enabled
 
 
+@contextlib.contextmanager
+def _flip_signs(module: torch.nn.Module, seed: int) -> Iterator[None]:
+    """Inside the block, each trained parameter of `module` is a copy with random signs."""
+    generator = torch.Generator().manual_seed(seed)
+    with contextlib.ExitStack() as stack:
+        for tensor in module.parameters():
+            if tensor.requires_grad:
+                is_flipped = torch.randint(2, tensor.shape, generator=generator, dtype=torch.bool, device="cpu")
+                stack.callback(setattr, tensor, "data", tensor.data)
+                tensor.data = torch.where(is_flipped.to(tensor.device), -tensor.data, tensor.data)
+        yield
+
+
 def _create_error(name: str, cause: str, advice: str) -> InputError:
     return InputError(
         f"no update can have the rows of {name!r}, since {cause}. {advice}. To send every row instead, which reveals"
@@ -485,9 +554,15 @@ def _is_embedding_layer(module: torch.nn.Module) -> bool:
     return isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag)
 
 
-def _is_dense_layer(module: torch.nn.Module) -> bool:
-    """Return whether PyTorch's own code uses every entry of the module's parameters."""
-    package, _, name = type(module).__module__.rpartition(".")
+def is_dense_parameter(module: torch.nn.Module, name: str) -> bool:
+    """Return whether `name` is a parameter of one of PyTorch's dense layers, or one that a subclass inherits."""
+    classes = type(module).__mro__ if name in ("weight", "bias") else (type(module),)
+    return any(map(_is_dense_class, classes))
+
+
+def _is_dense_class(module_class: type) -> bool:
+    """Return whether PyTorch's own code uses every entry of the parameters of `module_class`."""
+    package, _, name = module_class.__module__.rpartition(".")
     return package == "torch.nn.modules" and name not in ("module", "container", "sparse")
 
 

@@ -12,7 +12,8 @@ from typing import Any, Literal, Self, cast
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from volary.codec.layout import FloatArray, Layout
+from volary.codec.layout import FloatArray
+from volary.codec.sparse import apply_delta
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.holdout import CHECKED_ROW_COUNT, Holdout, Population, ScoreFunction
 from volary.identity.node_config import load_node_config
@@ -36,6 +37,7 @@ from volary.trainer.events import Observer
 from volary.trainer.jump_check import JumpCheck
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.privacy import PrivacyBudget, PrivacyRequiredError
+from volary.trainer.saved_rows import SavedRows, compute_filter_hash
 from volary.trainer.session import Session
 from volary.trainer.signals import DeferralTimeoutError, defer_signals
 from volary.trainer.state import StateDirectory, VectorFile
@@ -100,7 +102,8 @@ class Trainer(BaseTrainer):
                 layout = session.model.layout
                 file = directory.take_residual(layout.size, session.shared.last_sequence)
                 stack.callback(file.release_values)
-                self._adopt_saved_work(layout, file)
+                filtered_names = self._parameters.list_filtered_names()
+                self._saved_rows = SavedRows(layout.split(file.values), filtered_names, file.filter_hash)
                 state = WorkState(None, file.base_version or 0, file.residual_version, file.rollback_version)
                 connection = SessionConnection(
                     session, self.member_id, lambda: self.stop_event.is_set(), self.config.min_submit_interval_seconds
@@ -134,6 +137,7 @@ class Trainer(BaseTrainer):
         if self._claim_check is not None:
             self._claim_check.close()
         self._claim_check, self._has_unused_claim = None, False
+        self._saved_rows.clear_values()
 
     @property
     def bank_count(self) -> int:
@@ -322,7 +326,7 @@ class Trainer(BaseTrainer):
     def _discard_work(self, discard: Discard, status: StoreStatus) -> None:
         with defer_signals():
             super()._discard_work(discard, status)
-            self._saved_entries.clear()
+            self._saved_rows.clear_values()
             if self._claim_check is not None:
                 self._claim_check.record_discard()
 
@@ -346,29 +350,26 @@ class Trainer(BaseTrainer):
     def _session(self) -> Session:
         return self._connection.session
 
-    def _adopt_saved_work(self, layout: Layout, file: VectorFile) -> None:
-        """This process has not seen the records that support the saved rows, so the last one has filtered them."""
-        self._saved_entries: dict[str, NDArray[np.bool_]] = {}
-        tensors = layout.split(file.values)
-        for name in self._parameters.list_filtered_names():
-            if file.is_filtered and tensors[name].any():
-                self._saved_entries[name] = tensors[name] != 0
-            elif tensors[name].any():
-                logger.warning("dropping the saved work of %r, since it may have rows without category support", name)
-                tensors[name][...] = 0
-
     def _filter_update(self, values: FloatArray) -> None:
         if self._claim_check is not None:  # The rows that it selects would depend on the records.
             return
-        tensors, saved_values = self._model.layout.split(values), {}
-        try:
-            for name, is_saved in self._saved_entries.items():
-                saved_values[name] = tensors[name][is_saved]
-                tensors[name][is_saved] = 0
+        layout = self._model.layout
+        with self._saved_rows.subtract_values(layout.split(values), layout.split(self._model.values)):
             super()._filter_update(values)
-        finally:
-            for name, entries in saved_values.items():
-                tensors[name][self._saved_entries[name]] = entries
+
+    def _record_remainder(self, values: FloatArray, decay: float) -> None:
+        self._saved_rows.record_remainder(self._model.layout.split(values) if self._is_mixed else None, decay)
+
+    def _restore_payload(self, payload: bytes) -> None:
+        super()._restore_payload(payload)
+        if names := self._parameters.list_filtered_names():
+            layout = self._model.layout
+            apply_delta(layout, values := np.zeros(layout.size, np.float32), payload)
+            self._saved_rows.add_values(layout.split(values), names)
+
+    def _record_residual_discard(self) -> None:
+        super()._record_residual_discard()
+        self._saved_rows.clear_values()
 
     def _save_residual(self, file: VectorFile) -> None:
         try:
@@ -376,7 +377,8 @@ class Trainer(BaseTrainer):
             state = self._state
             if (is_mixed or state.residual_version is not None) and file.values.any():
                 self._filter_update(file.values)
-                file.is_filtered = self._claim_check is None
+                filtered_names = self._parameters.list_filtered_names() if self._claim_check is None else ()
+                file.filter_hash = compute_filter_hash(filtered_names)
                 file.rollback_version, file.residual_version = state.rollback_version, state.residual_version
                 file.base_version = state.base_version if is_mixed else None
                 outbox, last_sequence = self._session.shared.outbox, self._session.shared.last_sequence
