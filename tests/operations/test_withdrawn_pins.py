@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import zlib
 
 import numpy as np
 import pytest
@@ -33,7 +34,9 @@ def write_recovery(cluster, min_version, has_loss=True):
             ("volary/1/branch_points", [[2, b"1234", False]]),
         ):
             query = "REPLACE INTO entries SELECT ?, ?, max(revision) + 1 FROM entries"
-            database.execute(query, (key.encode(), encode_object(value)))
+            database.execute(query, (key.encode(), data := encode_object(value)))
+            query = "REPLACE INTO checksums SELECT key, revision, ? FROM entries WHERE key = ?"
+            database.execute(query, (zlib.crc32(data), key.encode()))
     for name in ("ledger", "verified_head"):
         (directory / name).unlink()
     (directory / "verified_evaluation").unlink(missing_ok=True)
