@@ -21,4 +21,7 @@ Counting only the reachable replicas was rejected: one missed heartbeat of the l
 **The other roles.** An aggregator of 0.8.0 cannot verify rule version 9, and the updates expire after 32 versions, so aggregators go first.
 Storage nodes of 0.8.0 refuse its step, which the replicas then compute themselves at their own links' rate, so the nodes go before the last replica.
 
+**Rerun.** Three replicas, four storage nodes, an aggregator and 12 trainers went from 0.8.0 through both mixed states on three busy cores. The longest gap between seals was 2.5 s, rule version 9 began at version 453,
+the aggregator verified every version, and the AUPRC rose from 0.43 to 0.48. The stall was not reproduced on real processes before the fix.
+
 **Tests.** `test_certified_chain_keeps_its_rule_version_until_every_replica_is_upgraded`. `python -m benchmarks.upgrade` stops a replica in both mixed states, and requires that the aggregator verifies every version.
