@@ -172,6 +172,7 @@ def test_direct_call_of_forward_is_observed_after_a_framework_has_assigned_the_m
     assert model.forward is method
 
 
+@pytest.mark.filterwarnings("ignore:`torch.cpu.amp.autocast:FutureWarning")  # From `checkpoint` of PyTorch 2.4.
 @pytest.mark.parametrize("is_reentrant", [False, True])
 @pytest.mark.parametrize("is_table_inside", [False, True])
 def test_checkpointed_module_trains_the_table(is_table_inside, is_reentrant, caplog):
@@ -480,6 +481,12 @@ def test_dense_layer_with_inactive_units_is_no_table(layer_class, table_name):
     expected = copy.deepcopy(model.state_dict())
     assert list_released_rows(model) == SUPPORTED_ROWS
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("layer_class", [nn.Linear, nn.Embedding])
+def test_parametrization_is_guarded_like_its_layer(layer_class):
+    layer = nn.utils.parametrizations.orthogonal(layer_class(8, 8))
+    assert len(CategoryGuard(layer).list_guarded_tensors()) == (layer_class is nn.Embedding)
 
 
 def test_tall_subclass_of_a_dense_layer_needs_no_score():

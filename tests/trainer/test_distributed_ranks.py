@@ -261,6 +261,8 @@ def check_failed_start(config):
 
 
 def check_sharded_modules(config):
+    if torch.__version__ < "2.6":  # `fully_shard` is not public.
+        return
     from torch.distributed import fsdp, tensor
 
     mesh = tensor.init_device_mesh("cpu", (RANK_COUNT,))

@@ -51,6 +51,7 @@ def test_distributed_wrapper_is_not_called(tmp_path):
 NO_STANCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch before 2.6 has no `set_stance`")
 
 
+@pytest.mark.skipif(torch.__version__ < "2.6", reason="the compiler has no stance")
 @pytest.mark.parametrize(
     ("is_nested", "has_stance"), [(False, True), (True, True), pytest.param(False, False, marks=NO_STANCE)]
 )

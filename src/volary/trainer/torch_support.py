@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.nn.utils import parametrize
 from torch.utils._pytree import TreeSpec, tree_unflatten
 from torch.utils.checkpoint import CheckpointFunction
 from torch.utils.hooks import RemovableHandle, unserializable_hook
@@ -237,8 +238,9 @@ class CategoryGuard:
         for module in self._module.modules():
             if hasattr(module, PUBLIC_ATTRIBUTE):
                 shared_ids -= set(map(id, module.parameters()))
-        for module in self._module.modules():
-            for tensor in () if _is_dense_class(type(module)) else module.parameters(recurse=False):
+        dense_modules = set(_find_dense_modules(self._module))
+        for module in itertools.filterfalse(dense_modules.__contains__, self._module.modules()):
+            for tensor in module.parameters(recurse=False):
                 if id(tensor) in shared_ids and tensor.numel() > 1:
                     yield module, tensor
 
@@ -552,6 +554,16 @@ def _is_embedding_layer(module: torch.nn.Module) -> bool:
     if isinstance(module, torch.jit.ScriptModule):
         return getattr(module, "original_name", None) in ("Embedding", "EmbeddingBag")
     return isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag)
+
+
+def _find_dense_modules(root: torch.nn.Module) -> Iterator[torch.nn.Module]:
+    """Return PyTorch's dense layers with their parametrizations. That of an orthogonal weight has a sparse gradient."""
+    for module in root.modules():
+        is_parametrized = parametrize.is_parametrized(module)
+        if _is_dense_class(type(module).__bases__[0] if is_parametrized else type(module)):
+            yield module
+            if is_parametrized:
+                yield from module.get_submodule("parametrizations").modules()
 
 
 def is_dense_parameter(module: torch.nn.Module, name: str) -> bool:
