@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import zlib
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.messages import RollbackRequest
 from volary.protocol.roster import Roster, Signature, Signed
 from volary.store.config import RetentionConfig
 
@@ -201,6 +203,52 @@ async def test_replica_cannot_hide_an_alarm(cluster, fault):
     prefer_first_replica(cluster, client)
     status = await confirm_status(client, await client.get_status())
     assert status.mismatched_versions == await fetch_mismatches(client) == {AGGREGATOR_ID: ((3, 3),)}
+
+
+@pytest.mark.parametrize("method_name", ["get_state", "get_verification_reports"])
+async def test_status_shows_an_alarm_although_its_certificate_is_delayed(cluster, monkeypatch, method_name):
+    monkeypatch.setattr("volary.operations.status._OTHER_STATUS_TIMEOUT_SECONDS", 60)
+    aggregator = await cluster.connect(AGGREGATOR_ID)
+    result = VersionResult((await aggregator.poll_head()).head.hash, is_equal=False)
+    await publish_results(aggregator, Signer(cluster.consortium.credentials[AGGREGATOR_ID]), {3: result})
+    client = await cluster.connect(cluster.admin_id)
+    monkeypatch.setattr(client, method_name, AsyncMock(side_effect=TimeoutError))
+    status = await confirm_status(client, replace(await client.get_status(), mismatched_versions={}))
+    assert status.mismatched_versions == {AGGREGATOR_ID: ((3, 3),)}
+
+
+async def test_false_number_of_a_rollback_is_not_returned(cluster, monkeypatch):
+    async def answer_rollback(request, forward):
+        return b"1000" if request.path == "/v1/rollbacks" else await forward(request)
+
+    client = await connect_through_liar(cluster, cluster.admin_id, answer_rollback)
+    assert await client.request_rollback(RollbackRequest(1, 3)) == 4
+    for replica in cluster.replicas.values():
+        monkeypatch.setattr(replica.archive, "build_model", AsyncMock(side_effect=UnavailableError("no model")))
+    prefer_first_replica(cluster, client)
+    client.timeout = 0
+    with pytest.raises(UnavailableError):
+        await client.request_rollback(RollbackRequest(2, 3))
+
+
+@pytest.mark.parametrize("is_refusal", [False, True])
+async def test_replica_with_two_urls_does_not_confirm_its_own_answer(cluster, is_refusal):
+    client = await cluster.connect(cluster.admin_id)
+    urls = [cluster.urls[0], cluster.urls[0].replace("127.0.0.1", "localhost"), *cluster.urls[1:]]
+    client.replicas.replace_urls(urls)
+    for endpoint in client.replicas.rank_endpoints():
+        endpoint.rank = urls.index(endpoint.url) / 10
+    answered_urls = set()
+
+    async def attempt(url, _):
+        await client._read_path(url, "/v1/head")
+        answered_urls.add(url)
+        if url in urls[:2] and is_refusal:
+            raise RefusalError(Reason.BAD_REQUEST, "")
+        return url not in urls[:2]
+
+    assert await (client.replicas.call_any if is_refusal else client.replicas.call_confirmed)(attempt, 30)
+    assert answered_urls > set(urls[:2])
 
 
 async def test_status_does_not_show_a_stopped_replica_as_ready(cluster, monkeypatch):

@@ -6,12 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from volary.client.roster_trust import RosterTrust
+from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.identity.roster import compute_roster_hash
 from volary.identity.roster_descent import TrustedRoster
 from volary.identity.signatures import SignatureError, Signer, Verifier
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.messages import Head
 from volary.protocol.roster import Role, Roster, Signature
@@ -34,7 +35,7 @@ class Store:
         paths = {name: directory / "own" / f"{name}.crt" for name in ("certificate", "authority_certificate")}
         (directory / "own").mkdir()
         credentials = replace(self.consortium.credentials["x/admin"], **paths)
-        self.urls = REPLICA_IDS[:3]
+        self.urls, self.urls_without_quorum = REPLICA_IDS[:3], []
         self.create_trust = lambda: RosterTrust(self.verifier, self.read_path, lambda: self.urls, credentials)
         self.trust = self.create_trust()
 
@@ -61,12 +62,17 @@ class Store:
         return replace(signed, cosignatures=signatures)
 
     async def read_path(self, url, path, max_size):
+        current_meter.get(TransferMeter()).server_id = url = url.removeprefix("alias of ")
         if path.startswith("/v1/state"):
+            if url in self.urls_without_quorum:
+                raise RefusalError(Reason.UNAVAILABLE, "no quorum")
             signed = self.rosters[self.served_indices.get(url, -1)]
             names = [key[0] for key in decode_object(signed.body, Roster).select_members(Role.REPLICA)]
             nonce = dict(parse_qsl(urlsplit(path).query))["nonce"]
             state = StateStatement(0, nonce, compute_roster_hash(signed), (), EvaluationStatus(), 0)
             return msgspec.json.encode(self.sign_together(state, self.signer_names.get(url, names)))
+        if path == "/v1/roster":
+            return msgspec.json.encode(self.rosters[self.served_indices.get(url, -1)])
         return next(encode_object(item) for item in self.rosters if path.endswith(compute_roster_hash(item)))
 
     async def verify_head(self, names):
@@ -131,6 +137,41 @@ async def test_roster_that_the_store_has_not_committed_is_refused(store):
     with pytest.raises(UnavailableError, match="valid signatures of 1 "):
         await store.trust.fetch_roster("a/store")
     assert store.trust.trusted.number == 0
+
+
+@pytest.mark.parametrize("saved_names", ["ax", "abx", "abcx"])
+async def test_new_process_refuses_an_uncommitted_roster_of_two_replicas(store, saved_names):
+    for names in ("ax", "abx", "abcx"):
+        store.append_roster(names, "x")
+        if names == saved_names:
+            await store.trust.fetch_roster("a/store")
+            store.trust.save_roster()
+    store.append_roster("abx", "x")
+    store.serve_fork(2)
+    store.urls, store.urls_without_quorum, store.trust = ["a/store"], ["a/store"], store.create_trust()
+    with pytest.raises(RefusalError, match="no quorum"):
+        await store.trust.fetch_roster("a/store")
+    assert store.trust.signed_roster is None
+
+
+async def test_roster_that_adds_the_second_replica_is_accepted_without_a_quorum_until_a_later_one_is_certified(store):
+    for names in ("ax", "abx"):
+        store.append_roster(names, "x")
+    store.urls, store.urls_without_quorum = ["a/store"], ["a/store"]
+    assert (await store.trust.fetch_roster("a/store"))[1] == store.rosters[1]
+    store.append_roster("abcx", "x")
+    store.urls, store.served_indices = REPLICA_IDS[:3], {"a/store": 1}
+    with pytest.raises(UnavailableError, match="has roster 1, expected at least 2"):
+        await store.trust.fetch_roster("a/store")
+
+
+async def test_replica_with_two_urls_is_no_majority_for_a_new_client(store):
+    store.append_roster("abcx", "x")
+    store.append_roster("ax", "x")
+    store.serve_fork(0)
+    store.urls = ["a/store", "alias of a/store", "b/store"]
+    with pytest.raises(UnavailableError, match="only 1 of 2 replica_urls confirm"):
+        await store.verify_head("a")
 
 
 async def test_admin_that_was_revoked_after_the_saved_roster_loses_to_the_other_replicas(store):

@@ -1,8 +1,10 @@
 """One replica of three writes to the ledger as it likes. It can stop the store, but no client gets a forged version."""
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
+import itertools
 from unittest.mock import AsyncMock
 
 import pytest
@@ -23,6 +25,7 @@ from volary.protocol.update import UpdateStatement, compute_update_id, encode_en
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.view import CUT_AT_OWN_REVISION, PINS_KEY, ROSTER_KEY, LedgerHead, StepCertificate
 from volary.store.metadata.interface import Transaction
+from volary.store.peers.replication import BlobDestroyedError
 from volary.store.submit import payload_repair
 
 pytestmark = pytest.mark.integration
@@ -227,6 +230,24 @@ async def test_revoked_member_is_not_readmitted_through_the_ledger(cluster, adve
         assert revoked_id not in cluster.replicas[index].membership.roster.members
     await revoke_member(cluster, "operator/observer")
     assert (await cluster.commit_versions()).head.version == 2
+
+
+async def test_roster_that_is_withheld_from_its_verification_is_not_adopted(cluster, adversary, monkeypatch):
+    view, replica = adversary.replica.ledger.view, cluster.replicas[1]
+    true_hash, read_blob, is_served = view.roster_hash, replica.blobs.read_blob, itertools.cycle([False, True])
+    forged = adversary.sign_alone(replace(view.roster, number=1, parent=true_hash))
+    forged_hash = await store_chain_blob(adversary, forged)
+
+    async def withhold_first_read(kind, name, *arguments, **options):
+        if name == forged_hash and not next(is_served):
+            raise BlobDestroyedError(f"no replica holds {name}")
+        return await read_blob(kind, name, *arguments, **options)
+
+    monkeypatch.setattr(replica.blobs, "read_blob", withhold_first_read)
+    await write_key(adversary, ROSTER_KEY, forged_hash)
+    with contextlib.suppress(UnavailableError):
+        await replica.ledger.refresh()
+    assert replica.membership.hash == replica.ledger.view.roster_hash == true_hash
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no admin signs the pins")

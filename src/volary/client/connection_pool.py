@@ -22,7 +22,7 @@ from yarl import URL
 from volary.client.http_response import MAX_HEADER_SIZE, HttpProtocolError, ResponseParser
 from volary.client.proxies import create_proxy_headers
 from volary.client.resolver import Resolver
-from volary.identity.certificates import read_fingerprint
+from volary.identity.certificates import read_fingerprint, read_identity
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, UnavailableError
 
@@ -65,7 +65,18 @@ class Connection(asyncio.Protocol):
     @functools.cached_property
     def fingerprint(self) -> str:
         """Of the server's certificate."""
-        return read_fingerprint(self.transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+        return read_fingerprint(self._get_certificate())
+
+    @functools.cached_property
+    def server_id(self) -> str:
+        """The member ID in the server's certificate, or else its fingerprint."""
+        try:
+            return read_identity(self._get_certificate()).member_id
+        except IntegrityError:
+            return self.fingerprint
+
+    def _get_certificate(self) -> bytes:
+        return cast(bytes, self.transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
     async def send_request(
         self, method: str, path: str, headers: Mapping[str, object], body: Buffer | None, parser: ResponseParser

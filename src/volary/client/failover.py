@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from volary.client.race import WAITING_WEIGHT, Attempt, Race, RaceRules
-from volary.client.transfer_meter import TransferMeter, current_meter
+from volary.client.transfer_meter import TransferMeter, current_meter, get_server_id
 from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, HandshakeRefusedError, StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
@@ -45,6 +45,10 @@ _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Re
 
 class _UnconfirmedError(UnavailableError):
     """The replica has answered, and the next one must be asked too."""
+
+
+class _DuplicateServerError(_UnconfirmedError):
+    """The replica has already given its error under another URL."""
 
 
 @dataclass(slots=True)
@@ -144,8 +148,17 @@ class ReplicaSet:
         A call that uploads through a proxy needs `send_padding`, as in `RaceRules`.
         """
         backoff, progress = Backoff(timeout), get_progress()
+        urls_by_server: dict[str, str] = {}
 
         async def call_url(url: str) -> T:
+            try:
+                return await repeat_while_busy(url)
+            except (IntegrityError, RefusalError) as error:
+                if not is_transient(error) and (first_url := urls_by_server.setdefault(get_server_id(url), url)) != url:
+                    raise _DuplicateServerError(f"{error}, from the same replica as {first_url}") from error
+                raise
+
+        async def repeat_while_busy(url: str) -> T:
             busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
             meter, refused_count = current_meter.get(), 0
             while True:
@@ -179,6 +192,7 @@ class ReplicaSet:
         )
         async with contextlib.aclosing(Race(call_url, rules)) as race:
             while True:
+                urls_by_server.clear()
                 endpoints = _rotate_best_endpoints(self.rank_endpoints(is_urgent), rotation)
                 if winner := await race.run_pass([endpoint.url for endpoint in endpoints], backoff.is_expired):
                     self._record_result(race, winner, get_progress())
@@ -191,24 +205,35 @@ class ReplicaSet:
                 self._raise_final_error(race, backoff.is_expired)
                 await backoff.wait()
 
-    async def call_confirmed(self, attempt: Callable[[str, float], Awaitable[T]], timeout: float) -> T:
-        """Like `call_any`, for an unsigned answer. Return the one that two replicas give, or the only one of all."""
+    async def call_confirmed(
+        self, attempt: Callable[[str, float], Awaitable[T]], timeout: float, is_write: bool = False
+    ) -> T:
+        """Like `call_any`, for an unsigned answer. Return the one that two replicas give, or the only one of all.
+
+        With `is_write`, another replica's refusal contradicts the only answer, since it has not seen the write.
+        """
         if len(self._endpoints) <= _CONFIRMATION_COUNT:
             return await self.call_any(attempt, timeout)
-        backoff, results = Backoff(timeout), dict[str, T]()
+        backoff, results, refusing_ids = Backoff(timeout), dict[str, T](), set[str]()
 
         async def confirm_result(url: str, stall_timeout: float) -> T:
-            result = results[url] = await attempt(url, stall_timeout)
+            try:
+                result = await attempt(url, stall_timeout)
+            except RefusalError:
+                refusing_ids.add(get_server_id(url))
+                raise
+            results[get_server_id(url)] = result
             if list(results.values()).count(result) < _CONFIRMATION_COUNT:
                 raise _UnconfirmedError("no other replica has given this answer")
             return result
 
         while True:
             results.clear()
+            refusing_ids.clear()
             try:
                 return await self.call_any(confirm_result, 0.0)
             except UnavailableError:
-                if len(results) == 1:
+                if len(results) == 1 and not (is_write and refusing_ids - results.keys()):
                     return results.popitem()[1]
                 if backoff.is_expired:
                     raise
@@ -299,10 +324,10 @@ class ReplicaSet:
         errors: dict[str, VolaryError] = race.errors | {
             attempt.url: StallError(f"no progress for {attempt.stall_timeout:.1f} s") for attempt in race.attempts
         }
+        duplicate_count = sum(isinstance(error, _DuplicateServerError) for error in errors.values())
+        replica_count = len(self._endpoints) - self._count_blocked_urls(errors) - duplicate_count
         for group in _group_equal_errors(error for error in errors.values() if not is_transient(error))[:1]:
-            if len(group) >= min(
-                self.get_majority_size(), (len(self._endpoints) - self._count_blocked_urls(errors)) / 2
-            ):
+            if len(group) >= min(self.get_majority_size(), replica_count / 2):
                 raise group[0]
         if is_expired:
             causes = "; ".join(f"{url}: {error}" for url, error in errors.items())

@@ -38,8 +38,13 @@ def check_nonce(nonce: str, expected: str) -> None:
         raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}{advice}")
 
 
-def decode_manifest_page(body: bytes) -> list[bytes]:
+def decode_manifest_page(body: bytes, max_count: int) -> list[bytes]:
+    """Each manifest was once part of a head's response, so it has at most MAX_MESSAGE_SIZE bytes."""
+    max_size = min(MAX_RESPONSE_SIZE, max_count * MAX_MESSAGE_SIZE)
     try:
-        return decode_object(zlib.decompressobj().decompress(body, MAX_RESPONSE_SIZE), list[bytes])
+        page = decode_object(zlib.decompressobj().decompress(body, max_size), list[bytes])
     except zlib.error as error:
         raise IntegrityError(f"invalid page of manifests: {error}") from error
+    if (size := max(map(len, page), default=0)) > MAX_MESSAGE_SIZE:
+        raise IntegrityError(f"a manifest has {size} bytes, expected at most {MAX_MESSAGE_SIZE}")
+    return page

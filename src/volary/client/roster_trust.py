@@ -8,6 +8,7 @@ with the most support is adopted first. The first trusted roster is the saved on
 
 import asyncio
 import contextlib
+import functools
 import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
@@ -16,7 +17,7 @@ from typing import TypeAlias, TypeVar
 
 from volary.client.responses import MAX_MESSAGE_SIZE, MAX_ROSTER_SIZE, check_nonce, decode_json, encode_query
 from volary.client.saved_roster import get_roster_path, read_newest_roster, read_trusted_roster, write_trusted_roster
-from volary.client.transfer_meter import exclude_from_race
+from volary.client.transfer_meter import exclude_from_race, get_server_id
 from volary.client.transport import StallError
 from volary.client.witnesses import remove_invalid_cosignatures
 from volary.configuration import Credentials
@@ -28,7 +29,7 @@ from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import QuorumQuery
 from volary.protocol.quorum import Quorum
-from volary.protocol.roster import Role, Roster, Signature, Signed
+from volary.protocol.roster import Role, Roster, Signature, Signed, decode_roster
 from volary.protocol.statements import StateStatement
 
 T = TypeVar("T")
@@ -53,6 +54,8 @@ class _Claim:
     roster_hash: str
     state: Signed | None
     """A `StateStatement` with this client's nonce, whose signers are not counted yet."""
+    replica_id: str
+    """Several URLs may lead to one replica."""
 
 
 class RosterTrust:
@@ -87,10 +90,12 @@ class RosterTrust:
                 if saved is None or (saved != self.trusted and saved.number <= self.trusted.number):
                     write_trusted_roster(path, self.trusted)
 
-    def _read_saved_roster(self) -> TrustedRoster | None:
-        credentials, chain_id = self._credentials, self._verifier.chain_id or ""
-        own = read_trusted_roster(get_roster_path(credentials.certificate, chain_id))
-        return own or read_newest_roster(credentials.authority_certificate.parent, chain_id)
+    def _load_saved_roster(self) -> None:
+        """Call it after a signature has verified, which selects the `chain_id`."""
+        if self.trusted is None:
+            credentials, chain_id = self._credentials, self._verifier.chain_id or ""
+            own = read_trusted_roster(get_roster_path(credentials.certificate, chain_id))
+            self.trusted = own or read_newest_roster(credentials.authority_certificate.parent, chain_id)
 
     def load_roster(self, signed: Signed) -> None:
         """Accept a saved copy of `trusted`, or of an earlier roster that may not have been presented yet."""
@@ -127,9 +132,9 @@ class RosterTrust:
         Only the trusted quorum can prove an older one, which means that the store has lost a roster change.
         """
         claim = await self._read_claim(url)
-        self.trusted = self.trusted or self._read_saved_roster()
+        self._load_saved_roster()
         is_known = self.signed_roster is not None and compute_roster_hash(self.signed_roster) == claim.roster_hash
-        if not is_known and self._count_trusted_signers(claim) < _HONEST_WITNESS_COUNT:
+        if claim.state is None or (not is_known and self._count_trusted_signers(claim) < _HONEST_WITNESS_COUNT):
             with exclude_from_race():
                 await self._adopt_other_claims(claim)
         signed = await self._adopt_claim(claim, fetch_blob)
@@ -143,17 +148,35 @@ class RosterTrust:
             )
         except (RefusalError, UnavailableError) as error:
             is_refused = isinstance(error, RefusalError) and error.reason is Reason.UNAVAILABLE
-            replica_count = len(self.trusted.quorum.fingerprints) if self.trusted else 0
-            if not (is_refused or isinstance(error, StallError)) or replica_count > _FIRST_GROWTH_REPLICA_COUNT:
-                raise
-            signed = decode_json(await self._read_path(url, "/v1/roster", MAX_ROSTER_SIZE), Signed)
-            roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
-            if len(roster.select_members(Role.REPLICA)) != _FIRST_GROWTH_REPLICA_COUNT:
-                raise
-            return _Claim(url, compute_roster_hash(signed), None)
+            if (is_refused or isinstance(error, StallError)) and (claim := await self._read_growth_claim(url)):
+                return claim
+            raise
         statement, _ = self._verifier.verify(state, StateStatement, Role.REPLICA)
         check_nonce(statement.nonce, query.nonce)
-        return _Claim(url, statement.roster_hash, state)
+        return _Claim(url, statement.roster_hash, state, get_server_id(url))
+
+    async def _read_growth_claim(self, url: str) -> _Claim | None:
+        """Return a claim without a state if the replica's roster adds a second replica to a sole one."""
+        if self._has_outgrown_first_growth():
+            return None
+        signed = decode_json(await self._read_path(url, "/v1/roster", MAX_ROSTER_SIZE), Signed)
+        roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
+        self._load_saved_roster()
+        replica_count = len(roster.select_members(Role.REPLICA))
+        if self._has_outgrown_first_growth() or replica_count != _FIRST_GROWTH_REPLICA_COUNT or roster.parent is None:
+            return None
+        server_id = get_server_id(url)
+        parent = decode_roster(await self._read_roster(url, roster.parent))
+        is_growth = len(parent.select_members(Role.REPLICA)) == 1
+        return _Claim(url, compute_roster_hash(signed), None, server_id) if is_growth else None
+
+    def _has_outgrown_first_growth(self) -> bool:
+        return self.trusted is not None and len(self.trusted.quorum.fingerprints) > _FIRST_GROWTH_REPLICA_COUNT
+
+    async def _read_roster(self, url: str, name: str) -> bytes:
+        data = await self._read_path(url, f"/v1/blobs/{BlobKind.CHAIN}/{name}", MAX_ROSTER_SIZE)
+        verify_blob(BlobKind.CHAIN, name, data)
+        return data
 
     def _count_trusted_signers(self, claim: _Claim) -> int:
         if self.trusted is None or (state := claim.state) is None:
@@ -167,17 +190,18 @@ class RosterTrust:
         """A replica that was once a quorum alone, or has a revoked admin's key, can prove a roster of its own."""
 
         async def read_other_claim(url: str) -> _Claim | None:
-            with contextlib.suppress(VolaryError, TimeoutError):
+            with contextlib.suppress(VolaryError, TimeoutError), exclude_from_race():
                 return await asyncio.wait_for(self._read_claim(url), _OTHER_STATE_TIMEOUT_SECONDS)
             return None
 
         urls = {own.url, *self._list_urls()}
         claims = [own, *filter(None, await asyncio.gather(*map(read_other_claim, urls - {own.url})))]
-        counts = Counter(claim.roster_hash for claim in claims)
+        hashes = {claim.replica_id: claim.roster_hash for claim in claims}
+        counts, replica_count = Counter(hashes.values()), len(urls) - len(claims) + len(hashes)
         if self.trusted is None:
-            if 2 * (count := counts[own.roster_hash]) <= len(urls):
+            if 2 * (count := counts[own.roster_hash]) <= replica_count:
                 raise UnavailableError(
-                    f"no NAME.roster is saved, and only {count} of {len(urls)} replica_urls confirm this replica's"
+                    f"no NAME.roster is saved, and only {count} of {replica_count} replica_urls confirm this replica's"
                     " roster; copy another member's file"
                 )
             return
@@ -191,12 +215,7 @@ class RosterTrust:
 
     async def _adopt_claim(self, claim: _Claim, fetch_blob: FetchBlob | None = None) -> Signed:
         """Return the claimed roster if it is proven. `fetch_blob` is used only for a hash that a quorum has signed."""
-
-        async def read_roster(name: str) -> bytes:
-            data = await self._read_path(claim.url, f"/v1/blobs/{BlobKind.CHAIN}/{name}", MAX_ROSTER_SIZE)
-            verify_blob(BlobKind.CHAIN, name, data)
-            return data
-
+        read_roster = functools.partial(self._read_roster, claim.url)
         trusted, signed = self.trusted, self.signed_roster
         is_certified = trusted is not None and self._count_trusted_signers(claim) >= trusted.quorum.threshold
         if signed is None or compute_roster_hash(signed) != claim.roster_hash:

@@ -27,6 +27,7 @@ from volary.client.heads import (
     check_update_id,
     verify_head_response,
 )
+from volary.client.manifest_pages import AncestorReader
 from volary.client.replica_list import ReplicaList, check_replica_url
 from volary.client.responses import (
     MAX_DOCUMENT_SIZE,
@@ -39,7 +40,7 @@ from volary.client.responses import (
 )
 from volary.client.roster_trust import ROSTER_QUERY_TIMEOUT_SECONDS, FetchBlob, RosterTrust
 from volary.client.storage_nodes import Admissions, StorageEndpoints
-from volary.client.transfer_meter import exclude_from_race
+from volary.client.transfer_meter import exclude_from_race, get_server_id
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
 from volary.client.witnesses import encode_witness
@@ -361,22 +362,14 @@ class StoreClient:
         """
         if child is None:
             return [encoded async for page in self.iterate_manifests(first, last) for encoded in page]
-        manifests_by_url: defaultdict[str, list[bytes]] = defaultdict(list)
+        readers = defaultdict[str, AncestorReader](functools.partial(AncestorReader, first, last, child))
 
         async def attempt(url: str, stall_timeout: float) -> list[bytes]:
-            manifests = manifests_by_url[url]  # A rate limit may have ended the previous attempt.
-            while (next_version := decode_object(manifests[-1], Manifest).version + 1 if manifests else first) <= last:
-                page_end = min(last, next_version + MAX_MANIFESTS_PER_REQUEST - 1)
-                parent_hash = compute_hash(manifests[-1]) if manifests else None
-                manifests += await self._read_manifest_page(url, stall_timeout, next_version, page_end, parent_hash)
-            del manifests_by_url[url]
-            if next_version > last + 1 and manifests.pop() != encode_object(child):
-                raise ForkError(f"the manifest after the skipped number {last} is not an ancestor of the head")
-            if manifests and compute_hash(manifests[-1]) != child.parent:
-                raise ForkError(f"the manifest of version {last} is not an ancestor of the head")
-            return manifests
+            return await readers[url].read_manifests(functools.partial(self._read_manifest_page, url, stall_timeout))
 
-        return await self.replicas.call_any(attempt, self.timeout, lambda: sum(map(len, manifests_by_url.values())))
+        return await self.replicas.call_any(
+            attempt, self.timeout, lambda: sum(reader.received_count for reader in readers.values())
+        )
 
     async def iterate_manifests(
         self, first: int, last: int, page_size: int = MAX_MANIFESTS_PER_REQUEST, is_confirmed: bool = False
@@ -542,7 +535,7 @@ class StoreClient:
 
         async def query_next_replica() -> None:
             for endpoint in endpoints:
-                with contextlib.suppress(VolaryError, TimeoutError):
+                with contextlib.suppress(VolaryError, TimeoutError), exclude_from_race():
                     await asyncio.wait_for(follow_replica(endpoint.url), ROSTER_QUERY_TIMEOUT_SECONDS)
                     return
 
@@ -652,24 +645,32 @@ class StoreClient:
         await self.replicas.call_any(attempt, self.timeout)
 
     async def request_rollback(self, request: RollbackRequest) -> int:
-        """Return the version that will restore `request.version`. The replica first rebuilds that model."""
-        body = msgspec.json.encode(request)
-        return await self._call_json(_create_request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS), int)
+        """Return the version that will restore `request.version`, as two replicas state it.
+
+        The first one rebuilds that model. For the second, the request is a retry.
+        """
+        message = _create_request("POST", "/v1/rollbacks", msgspec.json.encode(request), 4 * _SLOW_CALL_SECONDS)
+
+        async def attempt(url: str, stall_timeout: float) -> int:
+            return decode_json(await self._transport.send_request(url, message, stall_timeout), int)
+
+        return await self.replicas.call_confirmed(attempt, self.timeout, is_write=True)
 
     async def get_status(self) -> Status:
         """Return the status of a replica that has a quorum and has caught up, if any such replica answers."""
         return (await self._query_status("/v1/status", lambda body: decode_json(body, Status)))[0]
 
     async def list_statuses(self, timeout: float) -> list[Status]:
-        """Return the status of each URL that answers within `timeout`."""
+        """Return the status of each replica that answers within `timeout`."""
+        statuses: dict[str, Status] = {}
 
-        async def read_status(url: str) -> Status | None:
-            with contextlib.suppress(VolaryError, TimeoutError):
+        async def read_status(url: str) -> None:
+            with contextlib.suppress(VolaryError, TimeoutError), exclude_from_race():
                 body = await asyncio.wait_for(self._read_path(url, "/v1/status", MAX_DOCUMENT_SIZE), timeout)
-                return decode_json(body, Status)
-            return None
+                statuses[get_server_id(url)] = decode_json(body, Status)
 
-        return list(filter(None, await asyncio.gather(*map(read_status, self.replicas.urls))))
+        await asyncio.gather(*map(read_status, self.replicas.urls))
+        return list(statuses.values())
 
     async def get_dashboard(self) -> bytes:
         """Return the JSON document behind the dashboard. The replica is chosen as in `get_status`."""
@@ -738,7 +739,7 @@ class StoreClient:
         self, url: str, stall_timeout: float, first: int, last: int, parent_hash: str | None
     ) -> list[bytes]:
         request = Request("GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true")
-        page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
+        page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout), last - first + 1)
         if not 0 < len(page) <= last - first + 1:
             raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
         version, expected_parent = first, parent_hash

@@ -28,6 +28,8 @@ class TransferMeter:
         """Of a request body that a proxy has accepted. It sends all of it, even after a cancellation."""
         self.poll_count = 0
         """The answered polls of such a body's progress, which the proxy hides from the kernel."""
+        self.server_id: str | None = None
+        """The member ID in the certificate of the last server. Several URLs may lead to one server."""
 
     def is_holding(self) -> bool:
         return self.hold_end > time.monotonic()
@@ -37,6 +39,11 @@ class TransferMeter:
 
 
 current_meter: contextvars.ContextVar[TransferMeter] = contextvars.ContextVar("current_meter")
+
+
+def get_server_id(url: str) -> str:
+    """Return who has answered this task's last request, which went to `url`."""
+    return current_meter.get(TransferMeter()).server_id or url
 
 
 @contextlib.contextmanager

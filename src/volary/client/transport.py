@@ -105,6 +105,8 @@ class _Watchdog:
 
     def attach_connection(self, connection: Connection) -> None:
         self.connection, self.is_connected = connection, True
+        if not connection.transport.is_closing():
+            self.meter.server_id = connection.server_id
         self._initial_counts = self._read_counts()
         if self._wait_seconds:
             self.meter.hold_end = time.monotonic() + self._wait_seconds

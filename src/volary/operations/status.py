@@ -1,7 +1,6 @@
 """One replica's status, corrected by what a quorum confirms and by what the other replicas report."""
 
 import asyncio
-import contextlib
 from collections import Counter
 from collections.abc import Sequence
 
@@ -12,7 +11,7 @@ from volary.client.store_client import StoreClient
 from volary.protocol.errors import VolaryError
 from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
-from volary.protocol.version_ranges import VersionRanges
+from volary.protocol.version_ranges import VersionRanges, merge_ranges
 
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
 _OTHER_STATUS_TIMEOUT_SECONDS = 2.0
@@ -30,13 +29,28 @@ async def confirm_status(client: StoreClient, status: Status) -> Status:
     status = await confirm_evaluation(client, status)
     if status.is_evaluation_confirmed:
         answers = [answer for answer in answers if answer.is_current]
-        with contextlib.suppress(VolaryError, TimeoutError):
+        try:
             mismatches = await asyncio.wait_for(fetch_mismatches(client), _CONFIRMATION_TIMEOUT_SECONDS)
-            status = replace(status, mismatched_versions=mismatches)
-    elif status.is_current:  # No quorum confirms that it is.
-        status = next((answer for answer in answers if not answer.is_current), status)
+        except (VolaryError, TimeoutError):
+            mismatches = _combine_mismatches([status, *answers])
+        status = replace(status, mismatched_versions=mismatches)
+    else:
+        statuses = [status, *(answer for answer in answers if answer.is_current)]
+        if status.is_current:  # No quorum confirms that it is.
+            status = next((answer for answer in answers if not answer.is_current), status)
+        evaluation = next((item.evaluation for item in statuses if item.evaluation.active_alarms), status.evaluation)
+        status = replace(status, evaluation=evaluation, mismatched_versions=_combine_mismatches([status, *statuses]))
     status = replace(status, replicas=_combine_replicas(status, answers) or status.replicas)
     return replace(status, health=assess_health(status))
+
+
+def _combine_mismatches(statuses: Sequence[Status]) -> dict[str, VersionRanges]:
+    """One replica can delay the certificate. Without it, any replica's alarm is shown, so that none can hide one."""
+    ranges: dict[str, VersionRanges] = {}
+    for status in statuses:
+        for member_id, versions in status.mismatched_versions.items():
+            ranges[member_id] = merge_ranges((*ranges.get(member_id, ()), *versions))
+    return ranges
 
 
 def _combine_replicas(status: Status, answers: Sequence[Status]) -> tuple[ReplicaHealth, ...]:

@@ -13,7 +13,7 @@ from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.roster_descent import ReadRoster, TrustedRoster, verify_descent
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import IntegrityError
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.ledger.view import ROSTER_KEY
 from volary.store.metadata.interface import ReadResult
@@ -48,8 +48,8 @@ class RosterVerifier:
         try:
             signed = decode_object(await self._read_roster(roster_hash), Signed)
             await self._verify_roster(signed)
-        except MissingRosterError:
-            return roster_hash  # The caller reports that the store needs a restore.
+        except MissingRosterError as error:  # It may hold a revocation, so the verified one cannot stand in.
+            raise UnavailableError(f"{error}; the store needs `volary store restore`") from error
         except IntegrityError as error:
             if verified is None:
                 raise
