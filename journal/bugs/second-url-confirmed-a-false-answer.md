@@ -8,6 +8,8 @@
 
 **Fix.** They are counted by the member ID in the server's TLS certificate.
 
+By reading, an unsigned answer also counted alone while the other replicas limited the rate. They are now asked again until the timeout (`test_sole_answer_waits_for_rate_limited_replicas` in `tests/client/test_failover.py`).
+
 **Cost.** One more certificate parse for each connection.
 
 **Tests.** `test_replica_with_two_urls_does_not_confirm_its_own_answer` in `tests/client/test_false_answers.py`, and `test_replica_with_two_urls_is_no_majority_for_a_new_client` in `tests/client/test_roster_trust.py`.

@@ -7,3 +7,4 @@
   it wrote an invalid head into the ledger. That is the documented way to stop the store, and every test that commits beside the adversary was exposed to it.
 - **Fix.** It signs a step alone only with `forges_commits`, which the tests of a faulty ledger writer pass.
 - **Test.** `test_committer_that_withholds_its_own_signature_waits_for_a_late_signer` forces that order. With the old fixture, it gives the same log line.
+  The old adversary remains in `test_committer_that_signs_its_step_alone_does_not_stop_the_store`, which is expected to fail.

@@ -288,3 +288,15 @@ async def test_unsigned_answer_needs_two_replicas_unless_only_one_answers(answer
         return answer_by_url[url]
 
     assert await replicas.call_confirmed(attempt, timeout=30) == expected
+
+
+async def test_sole_answer_waits_for_rate_limited_replicas():
+    limited_urls = {"b", "c"}
+
+    async def attempt(url, _):
+        if url in limited_urls:
+            limited_urls.remove(url)
+            raise RefusalError(Reason.RATE_LIMITED, "")
+        return url != "a"
+
+    assert await ReplicaSet("abc", leaves_busy_urls=True).call_confirmed(attempt, 60)

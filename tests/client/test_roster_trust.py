@@ -242,6 +242,9 @@ async def test_later_process_accepts_no_majority_of_revoked_replicas_and_no_revo
     store.served_indices["a/store"], store.trust = 0, store.create_trust()
     with pytest.raises(UnavailableError, match="has roster 0, expected at least 3"):
         await store.verify_head("ab")
+    store.served_indices["a/store"], store.trust = 3, store.create_trust()
+    with pytest.raises(UnavailableError, match="valid signatures of 0 "):
+        await store.verify_head("ab")
     store.append_roster("aby", "y")
     store.trust = store.create_trust()
     with pytest.raises(SignatureError, match="not signed by an admin"):

@@ -3,6 +3,7 @@ import contextlib
 import functools
 import shutil
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -268,7 +269,7 @@ async def test_witness_halts_a_store_with_an_old_disk(cluster, tmp_path):
     assert (await client.get_status()).waiting_for == "recovery"
 
 
-async def test_client_follows_replica_changes(cluster):
+async def test_client_follows_replica_changes(cluster, monkeypatch):
     first, second = await start_proxies(cluster, 2)
     client = await connect_in_order(cluster, [first.url])
     signer = Signer(cluster.consortium.credentials[cluster.admin_id])
@@ -294,6 +295,9 @@ async def test_client_follows_replica_changes(cluster):
     await cluster.commit_versions()
     with pytest.raises(UnavailableError, match="has roster 0, expected at least 4"):
         client.timeout = 0
+        await client.poll_head()
+    monkeypatch.setattr(client._trust, "fetch_roster", AsyncMock())  # The replica's old roster ends the poll earlier.
+    with pytest.raises(UnavailableError, match="valid signatures of 0 "):
         await client.poll_head()
 
 

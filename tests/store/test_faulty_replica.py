@@ -353,6 +353,19 @@ async def test_committer_that_withholds_its_own_signature_waits_for_a_late_signe
     assert (await cluster.commit_versions()).head.version == 2
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the honest replicas do not replace an invalid head")
+async def test_committer_that_signs_its_step_alone_does_not_stop_the_store(cluster, monkeypatch):
+    adversary = FaultyReplica(cluster.replicas[0], monkeypatch, forges_commits=True)
+    adversary.replace_method("scheduler._get_rank", lambda: 0)
+    adversary.replace_method("certifier.certify", lambda body, *_, **__: asyncio.sleep(0, adversary.sign_alone(body)))
+    for index in (1, 2):
+        monkeypatch.setattr(cluster.replicas[index].scheduler, "_is_due", lambda *_: False)
+    for trainer in cluster.trainer_ids[:3]:
+        await (await cluster.connect(trainer, 1)).submit_update(*cluster.create_update(trainer, 2, 1))
+    await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
+    await cluster.replicas[1].chain_verifier.verify_head()
+
+
 @pytest.mark.parametrize("base_version", [0, 1, 2**53 - 2])
 async def test_acknowledgement_of_a_merged_update_is_signed_only_with_its_base_version(cluster, base_version):
     update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])

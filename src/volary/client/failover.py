@@ -211,16 +211,17 @@ class ReplicaSet:
         """Like `call_any`, for an unsigned answer. Return the one that two replicas give, or the only one of all.
 
         With `is_write`, another replica's refusal contradicts the only answer, since it has not seen the write.
+        A replica that limits the rate is asked again until `timeout`.
         """
         if len(self._endpoints) <= _CONFIRMATION_COUNT:
             return await self.call_any(attempt, timeout)
-        backoff, results, refusing_ids = Backoff(timeout), dict[str, T](), set[str]()
+        backoff, results, errors = Backoff(timeout), dict[str, T](), dict[str, VolaryError]()
 
         async def confirm_result(url: str, stall_timeout: float) -> T:
             try:
                 result = await attempt(url, stall_timeout)
-            except RefusalError:
-                refusing_ids.add(get_server_id(url))
+            except RefusalError as error:
+                errors[get_server_id(url)] = error
                 raise
             results[get_server_id(url)] = result
             if list(results.values()).count(result) < _CONFIRMATION_COUNT:
@@ -229,11 +230,13 @@ class ReplicaSet:
 
         while True:
             results.clear()
-            refusing_ids.clear()
+            errors.clear()
             try:
                 return await self.call_any(confirm_result, 0.0)
             except UnavailableError:
-                if len(results) == 1 and not (is_write and refusing_ids - results.keys()):
+                refusals = [error for name, error in errors.items() if name not in results]
+                must_wait = any(map(_is_busy, refusals)) and not backoff.is_expired
+                if len(results) == 1 and not must_wait and not (is_write and refusals):
                     return results.popitem()[1]
                 if backoff.is_expired:
                     raise
