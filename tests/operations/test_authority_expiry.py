@@ -18,16 +18,22 @@ def test_status_reports_the_authority_expiry(run_volary, create_consortium, star
     assert "certificate expiry on" in run_volary("status consortium/admin.toml")
 
 
-def test_error_names_the_expired_authority_and_a_backup_still_exports(
-    run_volary, create_consortium, start_store, monkeypatch
-):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the authority's certificate cannot be extended")
+def test_store_is_usable_after_the_authority_expiry(run_volary, create_consortium, start_store, monkeypatch):
+    """Only the last check is expected to fail. The error names the authority, and a backup still exports."""
     monkeypatch.setattr(certificates, "AUTHORITY_VALIDITY_DAYS", 29)
     create_consortium()
     start_store("consortium/store.toml")
     run_volary("export consortium/admin.toml model")
     clock = SimpleNamespace(now=lambda zone: datetime.now(zone) + timedelta(days=30))
     monkeypatch.setattr("volary.identity.expiry.datetime", clock)
-    with pytest.raises(InputError, match=r"authority\.crt: the authority's certificate expired"):
+    message = None
+    try:
         run_volary("status consortium/admin.toml")
+    except InputError as error:
+        message = str(error)
+        assert "authority.crt: the authority's certificate expired" in message
     run_volary("store backup consortium/store.toml backup")
     assert "version 0" in run_volary("export consortium/admin.toml model --backup backup")
+    if message is not None:
+        pytest.fail(message)

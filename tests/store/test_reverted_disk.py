@@ -118,7 +118,8 @@ async def test_fenced_member_installs_a_snapshot_without_a_restart(tmp_path):
         assert (lagging.supervisor.pid, lagging.supervisor.rejoin_count) == (process_id, 0)
 
 
-async def test_write_is_lost_in_a_revert_with_memory_before_the_isolated_member_is_fenced(tmp_path):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the revert looks like a short partition")
+async def test_write_survives_a_revert_with_memory_before_the_isolated_member_is_fenced(tmp_path):
     """To both replicas this is a short partition, in which they must serve (test_gate_model.py)."""
     async with EtcdCluster(tmp_path, fence_timeout=600) as cluster:
         reverted, holder, isolated = await cluster.start()
@@ -131,7 +132,8 @@ async def test_write_is_lost_in_a_revert_with_memory_before_the_isolated_member_
         isolated.roster = cluster.roster
         revert_directory(reverted.directory, backup)
         reverted.start(skips_gate=True)
-        assert await isolated.read_keys() == set()
+        if "saved" not in await isolated.read_keys():
+            pytest.fail("a quorum serves without the acknowledged write")
 
 
 async def test_disk_that_is_reverted_to_before_the_first_start_does_not_vote(tmp_path):
@@ -194,7 +196,9 @@ async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
         await intact.put("later")
 
 
-async def test_later_replicas_do_not_follow_a_founder_that_is_reverted_to_before_the_store_grew(tmp_path):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a later replica can reveal the revert")
+async def test_founder_that_is_reverted_to_before_the_store_grew_forms_no_second_store(tmp_path):
+    """Only the last check is expected to fail. The later replicas keep their store, and the founder rejoins it."""
     async with EtcdCluster(tmp_path, 1, rejoin_delay=0) as cluster:
         (founder,) = await cluster.start()
         backup, old_roster = founder.copy_directory(), dict(cluster.roster)
@@ -207,12 +211,15 @@ async def test_later_replicas_do_not_follow_a_founder_that_is_reverted_to_before
         founder.roster = old_roster
         founder.start()
         await founder.wait_until_voter()
+        founder_keys = await founder.read_keys()
         for replica in list(cluster)[1:]:
             replica.start()
         assert await added.read_keys() == {"saved"}
         founder.roster = cluster.roster
         await wait_until(lambda: founder.supervisor.rejoin_count)
         await assert_all_read(cluster, {"saved"})
+        if "saved" not in founder_keys:
+            pytest.fail("the founder served without the acknowledged write")
 
 
 async def test_founder_reverted_to_before_the_store_grew_listens_for_the_later_replicas(tmp_path):

@@ -54,6 +54,22 @@ async def test_deleting_the_founding_records_permits_a_new_store(tmp_path):
         assert cluster.replicas[0].ledger.view.head.version == 0
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like the first start")
+async def test_founders_without_their_records_create_no_second_store_while_the_later_replica_is_down(tmp_path):
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        later_index = await start_later_replica(cluster)
+        head = (await cluster.commit_versions()).head
+        await wait_until(lambda: cluster.replicas[later_index].chain.get_hash(head.version))
+        await asyncio.gather(*map(cluster.stop_replica, range(3)))
+        for config in cluster.configs[:later_index]:
+            shutil.rmtree(config.data_directory)
+            get_founding_record_path(config).unlink()
+            initialize_store(config)
+        await cluster.start_replicas(0, 1)
+        if cluster.replicas[0].ledger.view.head.version < head.version:
+            pytest.fail(f"a second store is ready without version {head.version}")
+
+
 async def test_one_remaining_founding_record_prevents_a_second_store(tmp_path):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         await cluster.commit_versions()
