@@ -46,6 +46,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Defending a pattern against a backdoor](backdoor.md)
 - [An independent search for attacks on rule version 6](independent-search.md)
 - [An independent search against rule version 8](independent-search-rule-8.md)
+- [Rule version 9 gives a trainer nothing for its schedule](bugs/attackers-in-turn.md)
 - [Measurements of rule version 6](robustness-matrix.md)
 - [K and f follow the trainers that take part](participation.md)
 - [Who sent which update](attribution.md)
@@ -57,6 +58,8 @@ One file per design decision: the problem, each option with its numbers, and wha
 
 - [Commit protocol: an inbox and a seal instead of one compare-and-swap per update](commit-protocol.md)
 - [Quorum certificates: no single replica is trusted](quorum-certificates.md)
+- [What a client reads from other members](fields-that-clients-read.md)
+- [Fields that replicas and storage nodes read from other members](fields-that-replicas-read.md)
 - [A majority computes the evaluation](certified-evaluation.md)
 - [Start gate and supervision of etcd](start-gate.md)
 - [Backups and restores](restore.md)

@@ -221,7 +221,7 @@ def revoke_access(
     ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Remove members and close their connections. Their pending updates are rejected as `revoked`."""
+    """Remove members and close their connections. Their pending updates are rejected as `revoked`, unless sealed."""
     revoke = revoke_old_certificates if old_certificates else revoke_members
     _apply_edit(
         config, timeout, lambda roster, _: revoke(roster, _resolve_targets(roster, targets)), allows_update_loss

@@ -45,7 +45,10 @@ def follow_consortium(
     once: Annotated[bool, typer.Option("--once", help="Check once, print the outcome, and exit.")] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Adapt each new version, and replace OUTPUT unless the result is worse on this bank's records."""
+    """Adapt each new version, and replace OUTPUT if the result gains or ties on this bank's records.
+
+    A tie can lose the margin plus one point of AUPRC. After a rollback of OUTPUT's version, any result replaces it.
+    """
     if not interval >= 0:
         raise InputError("--interval is nan, expected a number")
     data_config = _read_bank_data(config_path, data_path, data_options).config
