@@ -85,6 +85,14 @@ def test_three_voters_of_five_replicas_cannot_vouch_for_their_own_list():
     assert decide(**dict.fromkeys("abcd", create_report("abcd", "abcde"))) == Admit()
 
 
+def test_log_under_a_replaced_id_is_lost_only_if_a_majority_has_saved_its_successor():
+    reverted = create_report(etcd_id=99)
+    holder, removed = create_report("ab", position=(1, 9), is_running=True), create_report(position=(1, 5))
+    assert select_resumed_members("a", {"a": reverted, "b": holder, "c": removed}) == list_members("ab")
+    agreeing = replace(removed, members=(EtcdMember(99, "a"), *list_members("bc")))
+    assert select_resumed_members("a", {"a": reverted, "b": holder, "c": agreeing}) is None
+
+
 def test_one_barrier_of_five_replicas_does_not_admit_a_member():
     serving = create_report("abcde", "abcde", is_serving=True)
     reports = {"a": create_report("abcde", "abcde"), "b": serving, "c": serving}

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.etcd import EtcdCluster, block_peer_connections
+from tests.support.etcd import EtcdCluster, block_peer_connections, revert_directory
 from volary.protocol.encoding import decode_object, encode_object
 from volary.retry import retry_operation
 from volary.store.supervisor.directory import MemberDirectory
@@ -90,6 +90,23 @@ async def test_store_survives_the_loss_of_a_minority_of_the_disks_after_a_remova
             assert await replica.read_keys() == {"saved"}
         assert sum(not member.is_learner for member in await holder.list_members()) == replica_count
         assert holder.supervisor.rejoin_count == 0
+
+
+async def test_store_survives_a_revert_to_an_earlier_id_after_a_removal(tmp_path):
+    async with EtcdCluster(tmp_path, rejoin_delay=0) as cluster:
+        holder, reverted, removed = await cluster.start()
+        backup = reverted.copy_directory()
+        await cluster.kill_and_remove(reverted)
+        reverted.start()
+        await reverted.read_keys()
+        await cluster.kill_and_remove(removed)
+        await holder.put("saved")
+        await reverted.kill()
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        removed.start()
+        for replica in cluster:
+            assert await replica.read_keys() == {"saved"}
 
 
 class FalseSupervisor:

@@ -9,10 +9,11 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster, revert_directory
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.store.supervisor import supervisor
 from volary.store.supervisor.directory import MemberDirectory
-from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.messages import DirectoryState, GetReport, Reply, Request
 from volary.store.supervisor.process import build_command
 
 pytestmark = pytest.mark.integration
@@ -116,4 +117,20 @@ async def test_member_whose_marker_stays_unreadable_rejoins(tmp_path, monkeypatc
         errors.directories = [first.directory]
         await wait_until(lambda: first.supervisor.rejoin_count)
         errors.directories = []
+        assert await first.read_keys() == {"saved"}
+
+
+async def test_unmounted_volume_is_no_empty_log_and_needs_no_restart(tmp_path):
+    async with EtcdCluster(tmp_path, checkpoint_seconds=0.2) as cluster:
+        first, *_ = await cluster.start()
+        await first.put("saved")
+        directory, detached_path = first.supervisor._directory, tmp_path / "detached"
+        with directory._lock:
+            first.directory.rename(detached_path)
+            directory._device_id += 1
+        await wait_until(lambda: "not mounted" in (first.supervisor.wait_reason or "") and not first.supervisor.pid)
+        request = encode_object(Request(first.member_id, GetReport()))
+        assert decode_object(await first.supervisor.handle_peer_request(first.member_id, request), Reply).report is None
+        assert not first.directory.exists()
+        detached_path.rename(first.directory)
         assert await first.read_keys() == {"saved"}

@@ -106,12 +106,13 @@ class GateModel:
                     node.admitted_urls = decision.peer_urls
 
     def resume_ids(self, nodes):
-        for node in [node for node in nodes if not node.disk.etcd_id]:
+        current_ids = {member.etcd_id for member in self.history[-1]}
+        for node in [node for node in nodes if node.disk.etcd_id not in current_ids]:
             reports = self._create_reports(nodes, self._commit_barrier(nodes))
             members = gate.select_resumed_members(node.url, reports)
             if members and isinstance(decision := gate.decide_gate(node.url, 0, reports, {}), gate.Admit):
                 [etcd_id] = (member.etcd_id for member in members if member.peer_url == node.url)
-                node.write_disk(etcd_id=etcd_id)
+                node.write_disk(etcd_id=etcd_id, log_length=0, members=None, is_learner=False)
                 node.admitted_urls = decision.peer_urls
                 self.resumption_count += 1
 
@@ -187,6 +188,7 @@ class GateModel:
             node.url: Report(
                 directory_state=DirectoryState.TRUSTED if node.disk.etcd_id else DirectoryState.EMPTY,
                 position=LogPosition(1, node.disk.log_length),
+                etcd_id=node.disk.etcd_id,
                 is_running=bool(node.disk.etcd_id),
                 is_serving=node in serving_nodes,
                 peer_urls=frozenset(other.url for other in self.nodes),

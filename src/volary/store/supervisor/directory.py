@@ -10,6 +10,7 @@ next replacement.
 """
 
 import contextlib
+import errno
 import os
 import secrets
 import shutil
@@ -86,11 +87,20 @@ class MemberDirectory:
         self._earlier_checksums: dict[Path, SegmentChecksum] = {}
         """Of the segments before those that `_log` has read."""
         self._attempted_marker: Marker | None = None
+        self._device_id: int | None = None
         self._lock = threading.RLock()
+
+    def check_volume(self) -> None:
+        """Raise OSError while the volume of the first call is unmounted, since its files are then only out of reach."""
+        device_id = next(path for path in (self.path, *self.path.absolute().parents) if path.exists()).stat().st_dev
+        if self._device_id not in (None, device_id) and not self._member_path.exists():
+            raise OSError(errno.EIO, "its volume is not mounted; if it is lost, restart the replica", str(self.path))
+        self._device_id = device_id
 
     def inspect(self) -> DirectoryState:
         """Classify the directory. etcd must not be running."""
         with self._lock:
+            self.check_volume()
             self._log, self._earlier_checksums = WriteAheadLog(self.wal_path), {}
             has_log = bool(list_segments(self.wal_path))
             try:
@@ -122,6 +132,7 @@ class MemberDirectory:
         """Follow the WAL of a running member."""
         with self._lock:
             try:
+                self.check_volume()
                 # A record that is being written, a segment that is being purged, or no log yet.
                 with contextlib.suppress(IntegrityError, FileNotFoundError):
                     self.summary, self.has_io_error = self._log.read_summary(), False
@@ -137,6 +148,7 @@ class MemberDirectory:
             try:
                 self._log.check_last_index(min_index)
             except IntegrityError:
+                self.check_volume()
                 self.distrust()
                 raise
 
@@ -194,6 +206,7 @@ class MemberDirectory:
         """A failed write may have replaced the marker. Raise OSError while a read error leaves that unknown."""
         if (marker := self._attempted_marker) is None:
             return
+        self.check_volume()
         if self._marker_path.exists() and self.read_marker() == marker:
             self.marker = marker
         else:
@@ -250,6 +263,7 @@ class MemberDirectory:
         try:
             return decode_object(self._marker_path.read_bytes(), Marker)
         except FileNotFoundError as error:
+            self.check_volume()
             raise IntegrityError(f"{self._marker_path}: {error.strerror}") from error
 
     def _check_token(self, marker: Marker) -> None:

@@ -10,6 +10,7 @@ No timeout overrides this, and a replica that cannot read its log has not answer
 blocking the second case, it is removed from etcd. A member leaves etcd only on the evidence of a majority.
 """
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -79,6 +80,7 @@ def select_resumed_members(own_url: str, reports: Mapping[str, Report]) -> tuple
     """
     roster_urls = reports[own_url].peer_urls
     intact = {url: report for url, report in reports.items() if _has_intact_log(report)}
+    intact = {url: report for url, report in intact.items() if not _has_replaced_id(url, intact, len(roster_urls))}
     lost_count = len(roster_urls - intact.keys())
     if own_url in intact or 2 * lost_count >= len(roster_urls) or any(item.is_serving for item in reports.values()):
         return None
@@ -88,6 +90,19 @@ def select_resumed_members(own_url: str, reports: Mapping[str, Report]) -> tuple
     quorum = get_majority(len(voter_urls))
     is_needed = own_url in voter_urls and len(voter_urls & intact.keys()) < quorum
     return members if is_needed and lost_count < quorum and newest.is_running else None
+
+
+def _has_replaced_id(url: str, reports: Mapping[str, Report], replica_count: int) -> bool:
+    """Return whether a majority of the others, each with a newer log, has saved a later ID for the log at `url`."""
+    own_report = reports[url]
+    counts = Counter(
+        etcd_id
+        for report in reports.values()
+        if own_report.etcd_id and report.position > own_report.position
+        for etcd_id in {member.etcd_id for member in report.members or () if member.peer_url == url}
+        if etcd_id != own_report.etcd_id
+    )
+    return not own_report.is_learner and max(counts.values(), default=0) >= count_required_peers(replica_count)
 
 
 def collect_required_urls(own_url: str, reports: Mapping[str, Report]) -> frozenset[str]:

@@ -32,6 +32,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     directory_state: DirectoryState
     position: LogPosition = LogPosition()
     """Current unless `is_serving`."""
+    etcd_id: int = 0
+    """Of the log's owner. 0 without a log."""
     nonce: str | None = None
     """Identifies the `volary store init` call of an initialized directory."""
     founder_nonces: frozenset[str] = frozenset()

@@ -36,14 +36,19 @@ class LearnerRegistration:
             if isinstance(operation, AddLearner):
                 return Membership(membership.members, peer_url)
 
-    async def confirm_learner(self, membership: Membership, reports: Mapping[str, Report]) -> None:
-        """Raise UnavailableError unless a majority of the other replicas has the learner that one of them reported."""
+    async def register_confirmed_learner(self, reports: Mapping[str, Report]) -> Membership:
+        """Like `register_learner`, for a log that may be intact. A majority of the other replicas must agree."""
+        required_count = count_required_peers(len(self._peers.get_peer_urls()))
+        if (count := sum(report.is_serving for report in reports.values())) < required_count:
+            raise UnavailableError(f"it keeps its log: {count} replicas serve, and {required_count} must")
+        membership = await self.register_learner(reports)
         own_url = membership.requester_url
         learners = {member for member in membership.members if member.is_learner and member.peer_url == own_url}
         barriers = await self._peers.collect_barriers(reports)
         count = sum(not learners.isdisjoint(members) for members in barriers.values())
-        if count < (required_count := count_required_peers(len(self._peers.get_peer_urls()))):
+        if count < required_count:
             raise UnavailableError(f"it keeps its log: {count} replicas confirm its removal, and {required_count} must")
+        return membership
 
     def _evict_learner(self, learner: EtcdMember, reports: Mapping[str, Report]) -> RemoveMember:
         """Return the removal of `learner`, or raise UnavailableError while it may still be promoted."""

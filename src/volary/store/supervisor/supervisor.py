@@ -181,6 +181,7 @@ class EtcdSupervisor:
         backoff = Backoff(initial_delay=0.2)
         for attempt_count in itertools.count():
             try:
+                await asyncio.to_thread(self._directory.check_volume)
                 with lock_directory(self._directory.path):
                     self._fence = self._create_fence()
                     # Before the delay, since the other members' gates wait for this one's report.
@@ -247,6 +248,7 @@ class EtcdSupervisor:
         return Report(
             directory_state=DirectoryState.TRUSTED if is_running else self._directory.state,
             position=self._directory.summary.position,
+            etcd_id=self._directory.summary.etcd_id,
             nonce=self._directory.marker.nonce,
             founder_nonces=self._directory.marker.founder_nonces,
             is_running=is_running,
@@ -359,10 +361,11 @@ class EtcdSupervisor:
         ):
             raise UnavailableError("it rejoins shortly, unless it is being revoked")
         await asyncio.to_thread(self._directory.check_writable)
-        membership = await registration.register_learner(reports)
         is_trusted = self._directory.state is DirectoryState.TRUSTED and not self._directory.marker.is_learner
         if is_trusted or self._directory.has_io_error:
-            await registration.confirm_learner(membership, reports)
+            membership = await registration.register_confirmed_learner(reports)
+        else:
+            membership = await registration.register_learner(reports)
         marker = Marker(members=membership.members, is_learner=True)
         options = await self._replace_directory(marker, membership.members, membership.requester_url or "")
         self._fence.admit_learner()

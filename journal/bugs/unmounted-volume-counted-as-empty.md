@@ -1,0 +1,15 @@
+# An unmounted volume counted as an empty log
+
+**Found by** an independent tester of the start gate's fixes (a model). With the running holder's volume unmounted instead of failing, the [earlier schedule](unreadable-log-counted-as-empty.md) still lost four acknowledged updates.
+And eight seconds without the volumes of two replicas of three stopped the store until a restart. Release 0.8.0 has the first fault too.
+
+**Cause.** An absent marker was proof of loss. The supervisor then created its directory on the bare mount point, reported it as empty, and never looked again.
+
+**Fix.** It remembers the directory's device. While the path is on another device and has no files of etcd, every access fails like a read error, and nothing is created.
+A volume that returns under another device number is accepted by its files.
+
+**Cost.** An empty volume that is mounted under a running replica needs a restart of that replica, as its status says.
+
+**Limit.** A replica that *starts* on a bare mount point cannot tell it from a replaced disk, and counts as one. Neither can a running one whose bind mount came from the same file system.
+
+**Test.** `test_unmounted_volume_is_no_empty_log_and_needs_no_restart`.
