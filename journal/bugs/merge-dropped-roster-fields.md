@@ -11,7 +11,7 @@ changed it since their fork. K, f and their minimum move together. Privacy takes
 A roster stays in the log if it alone records the revocation of a member that the store never had.
 
 The first merge compared a branch only with the store's. Seed 110 of `test_restore_sequences.py` then reported a record count as lost that a later, also lost epoch had replaced; had that epoch
-returned to the original value, the old one would have come back. A value that any newer branch has had is now outdated, and a lost epoch's rosters stay in the log.
+returned to the original value, the old one would have come back. A value that any newer branch has had is now outdated, and a lost epoch's rosters stay in the log. That rule was [too broad](restore-reverted-a-later-setting.md).
 
 `sign` could also overwrite a saved roster with another branch's of the same number. The second one now gets its hash in its name.
 

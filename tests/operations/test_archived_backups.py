@@ -88,15 +88,37 @@ async def test_restore_to_an_archived_version_gives_up_the_later_segments(tmp_pa
             return 10 not in open_backup(await create_backup(cluster)).complete_versions
 
         await wait_until(has_expired)
-        report = await restore_store(cluster, max_version=10)
-        assert (report.restored_version, report.last_version) == (9, 10)
+        with pytest.raises(InputError, match=r"--version is 10, but .* below it is version 9"):
+            await restore_store(cluster, max_version=10)
+        report = await restore_store(cluster, max_version=9)
+        assert (report.restored_version, report.last_version) == (9, 9)
         await cluster.commit_versions(9)
         later = await read_history(cluster.admin, report.epoch + 9)
-        assert list(later) == [*range(11), *range(report.epoch, report.epoch + 10)]
-        assert all(later[version] == history[version] for version in range(11))
+        assert list(later) == [*range(10), *range(report.epoch, report.epoch + 10)]
+        assert all(later[version] == history[version] for version in range(10))
         await wait_until_archived(cluster, later[report.epoch + 4][0])
         assert await read_history(cluster.admin, report.epoch + 9) == later
         assert (await cluster.admin.get_outcome(history[11][2][0].update_id)).version is None
+
+
+async def test_archived_version_that_a_backup_holds_without_its_delta_is_no_second_history(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(1)
+        older_backup = await create_backup(cluster)
+        await cluster.advance_head(2)
+        backup = await create_backup(cluster)
+        # An online backup copies the ledger and the deltas before the newest manifests.
+        shutil.copytree(backup / "blobs/chain", older_backup / "blobs/chain", dirs_exist_ok=True)
+        history = await read_history(cluster.admin, 3)
+        await cluster.advance_head(16)
+        await wait_until_archived(cluster, history[3][0])
+
+        async def has_expired():
+            await cluster.advance_head(1)
+            return 2 not in open_backup(await create_backup(cluster)).complete_versions
+
+        await wait_until(has_expired)
+        assert (await restore_store(cluster, older_backup)).losses == []
 
 
 async def test_backups_that_are_damaged_in_different_parts_restore_together(tmp_path):

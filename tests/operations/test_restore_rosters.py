@@ -133,7 +133,7 @@ def test_lost_revocation_addition_renewals_and_parameters_are_in_the_first_roste
     with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
         consortium.call(consortium.call(consortium.cluster.connect(TRAINER_ID)).poll_head())
     consortium.call(consortium.cluster.commit_versions())
-    assert "Audit failed" not in run_volary("audit aggregator.toml")
+    assert "Audit failed" not in run_volary("audit aggregator.toml", exit_code=3)
 
 
 def test_surviving_disk_supplies_a_revocation_that_no_log_has(consortium):
@@ -493,3 +493,60 @@ def test_setting_of_an_older_lost_epoch_does_not_return(consortium, run_volary, 
     report = consortium.call(restore_store(consortium.cluster, other_backup))
     assert consortium.roster.parameters.max_staleness == max_staleness
     assert not any("setting" in loss for loss in report.losses)
+
+
+@pytest.mark.parametrize("max_staleness", [66, 128])
+def test_later_setting_stays_when_a_newer_backup_replaces_its_epoch(consortium, run_volary, max_staleness):
+    run_volary("consortium set second.toml -S 55")
+    version = consortium.call(consortium.cluster.commit_versions()).head.version
+    newer_backup = consortium.call(create_backup(consortium.cluster))
+    consortium.restore_backup()
+    run_volary("store restore merge second.toml")
+    run_volary(f"consortium set admin.toml -S {max_staleness}")
+    report = consortium.call(restore_store(consortium.cluster, newer_backup, max_version=version))
+    assert consortium.roster.parameters.max_staleness == max_staleness
+    assert not any("setting" in loss for loss in report.losses)
+    assert "Repeat" not in run_volary("store restore merge admin.toml")
+
+
+def test_member_that_was_added_again_after_a_cancelled_restore_remains(consortium, run_volary):
+    member = consortium.roster.members[TRAINER_ID]
+    consortium.revoke(TRAINER_ID)
+    sign_and_cancel(consortium.cluster)
+    consortium.change_roster(lambda roster: add_members(roster, {TRAINER_ID: member}))
+    consortium.revoke(OBSERVER_ID)
+    assert "lacks none" in run_volary("store restore merge admin.toml")
+    consortium.restore_backup()
+    assert consortium.roster.members[TRAINER_ID] == member
+
+
+def test_roster_with_a_conflict_still_revokes_and_blocks_no_command(consortium, run_volary):
+    consortium.add_member("third/admin", Role.ADMIN)
+    consortium.backup = consortium.call(create_backup(consortium.cluster))
+    consortium.add_member("bank4/trainer", admin_id="third/admin")
+    consortium.revoke("bank4/trainer", SECOND_ID)
+    run_volary("consortium set second.toml -S 64")
+    consortium.restore_backup()
+    run_volary("consortium set admin.toml -S 100")
+    assert "max_staleness=64" in run_volary("store restore merge second.toml")
+    consortium.revoke(OBSERVER_ID, SECOND_ID)
+    assert "added bank4" in run_volary(f"store restore merge admin.toml {consortium.get_log_path('third/admin')}")
+    assert run_volary("store restore merge second.toml").split() == ["Roster", "revoked", "bank4/trainer"]
+    report = consortium.restore_backup(consortium.get_log_path("third/admin"), admin_id=SECOND_ID)
+    assert "bank4/trainer" not in consortium.roster.members
+    assert consortium.roster.parameters.max_staleness == 100
+    assert not any("setting" in loss for loss in report.losses)
+
+
+def test_lost_revocation_of_a_replica_is_printed_by_each_merge_and_blocks_only_until_the_first(consortium, run_volary):
+    credentials = consortium.credentials[replica_id := consortium.cluster.replica_ids[0]]
+    old_files = {path: path.read_bytes() for path in (credentials.certificate, credentials.private_key)}
+    consortium.replace_key(replica_id, SECOND_ID)
+    for path, data in old_files.items():
+        path.write_bytes(data)
+    consortium.restore_backup()
+    with pytest.raises(InputError, match=f"revoke {replica_id}"):
+        consortium.revoke(OBSERVER_ID, SECOND_ID)
+    for member_id in (OBSERVER_ID, TRAINER_ID):
+        assert f"Repeat  revoke {replica_id}" in run_volary("store restore merge second.toml")
+        consortium.revoke(member_id, SECOND_ID)

@@ -142,6 +142,7 @@ def test_version_after_the_copy_of_the_ledger_is_reported_and_can_be_named(store
     shutil.copy(store.backup / "ledger", directory)
     _, report = sign_prepared(store)
     assert report.restored_version == 2 and f"`--version {version}` accepts it" in report.losses[-1]
+    assert report.losses[-1].startswith("every version after 2, up to version 4" if commit_count > 1 else "version 3")
     with pytest.raises(InputError, match=f"the newest one below it is version {version - 1}"):
         sign_prepared(store, max_version=version + 1)
     assert store.call(restore_store(store, max_version=version)).losses == []

@@ -167,21 +167,25 @@ def _raise_parameters(roster: Roster, members: Mapping[str, Member]) -> Roster:
     extended = replace(roster, members={**roster.members, **members})
     check_member_count(extended, roster)
     previous_count, count = (len(item.select_members(Role.TRAINER)) for item in (roster, extended))
+    return replace(extended, parameters=scale_parameters(roster.parameters, previous_count, count))
+
+
+def scale_parameters(parameters: Parameters, previous_count: int, count: int) -> Parameters:
+    """Return `parameters` after the number of trainers has grown from `previous_count` to `count`."""
     previous, default = derive_parameters(previous_count), derive_parameters(count)
-    byzantine_count = roster.parameters.max_byzantine_count
+    byzantine_count = parameters.max_byzantine_count
     needs_protection = count > previous_count and (
         previous_count < default.buffer_size <= count or count >= TRAINERS_PER_BYZANTINE_TRAINER
     )
     is_unprotected = byzantine_count == 0 and needs_protection
     if not is_unprotected and default.max_byzantine_count <= max(previous.max_byzantine_count, byzantine_count):
-        return extended
-    parameters = replace(
-        roster.parameters,
+        return parameters
+    return replace(
+        parameters,
         max_byzantine_count=default.max_byzantine_count,
-        buffer_size=max(roster.parameters.buffer_size, default.buffer_size),
-        minimum=roster.parameters.minimum or MinimumParameters(roster.parameters.buffer_size, byzantine_count),
+        buffer_size=max(parameters.buffer_size, default.buffer_size),
+        minimum=parameters.minimum or MinimumParameters(parameters.buffer_size, byzantine_count),
     )
-    return replace(extended, parameters=parameters)
 
 
 def renew_member(roster: Roster, member_id: str, fingerprint: str) -> Roster:

@@ -59,6 +59,10 @@ class AdminLog:
         """Return them in ascending order of number."""
         return [_read_file(path, Signed) for _, path in self._list_entries("roster")]
 
+    def read_unmerged_rosters(self) -> list[Signed]:
+        """Return the lost rosters whose manual steps `merge` has printed. Their other changes still count."""
+        return [_read_file(path, Signed) for _, path in self._list_entries("unmerged")]
+
     def save_roster(self, signed: Signed) -> None:
         """It never replaces another roster, which may be the only copy of a lost change."""
         path, other_path = self._get_roster_paths(signed)
@@ -68,7 +72,7 @@ class AdminLog:
             _write_file(other_path if is_taken else path, data)
 
     def delete_roster(self, signed: Signed, keeps_copy: bool = False) -> None:
-        """With `keeps_copy`, the file is renamed to `NUMBER.HASH.unmerged`, which no command reads."""
+        """With `keeps_copy`, the file is renamed to `NUMBER.HASH.unmerged`."""
         paths = self._get_roster_paths(signed)
         for path in paths:
             with _log_deletion_error(path):

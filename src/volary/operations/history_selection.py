@@ -86,7 +86,7 @@ def select_history(
     else:
         history = History(sources)
         versions = [_find_newest_version(history)]
-        losses = [_describe_uncertified_version(item) for item in versions if item > history.head_version]
+        losses = [_describe_uncertified_versions(history, item) for item in versions if item > history.head_version]
     if not history.complete_versions:
         check_files_readable(sources, ["every version"])
     if wrong_versions := history.find_wrong_versions():
@@ -124,6 +124,12 @@ def _select_named_history(sources: Sources, certified_names: Sequence[str], vers
             f"--version is {version}, but no source has exactly one such version with all its ancestors; the newest "
             f"one below it is version {history.head_version}"
         )
+    if version not in history.complete_versions:
+        check_files_readable(sources, [f"the parameters of version {version}"])
+        raise InputError(
+            f"--version is {version}, but the sources cannot rebuild its parameters; add a source, or name another "
+            f"version; the newest complete one below it is version {history.find_newest_complete_version()}"
+        )
     return history
 
 
@@ -144,8 +150,11 @@ def _find_newest_version(history: History) -> int:
     return history.head_version + bool(_list_complete_children(history))
 
 
-def _describe_uncertified_version(version: int) -> str:
-    return f"version {version}, if it was committed: no source has a quorum's certificate; {_get_advice(version)}"
+def _describe_uncertified_versions(history: History, version: int) -> str:
+    """`version` is the newest in any source. Its ancestors were committed."""
+    earlier = f"every version after {history.head_version}, up to " if version > history.head_version + 1 else ""
+    cause = "no source has a quorum's certificate"
+    return f"{earlier}version {version}, if it was committed: {cause}; {_get_advice(version)}"
 
 
 def _get_advice(version: int) -> str:
@@ -164,7 +173,7 @@ def _select_certified_history(sources: Sources, names: Sequence[str]) -> tuple[H
             raise InputError(f"{message}; {_get_advice(version)}") from error
     elif version == history.head_version:
         return history, []
-    return history, [_describe_uncertified_version(version)]
+    return history, [_describe_uncertified_versions(history, version)]
 
 
 def find_certified_version(history: History, tree: RosterTree, verifier: Verifier) -> int:

@@ -80,7 +80,10 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     logs = [own_log, *(AdminLog.open_copy(path, admin, chain_id) for path in request.sources if is_admin_log(path))]
     participants = _read_participants(directories, verifier)
     sources = open_sources(directories, chain_id)
-    blobs = [*sources.list_saved_rosters(), *(encode_object(signed) for log in logs for signed in log.read_rosters())]
+    saved = [encode_object(signed) for log in logs for signed in log.read_rosters()]
+    unmerged = [encode_object(signed) for log in logs for signed in log.read_unmerged_rosters()]
+    reported_names = set(map(compute_hash, set(unmerged).difference(saved)))
+    blobs = [*sources.list_saved_rosters(), *saved, *unmerged]
     read_blob = functools.partial(sources.read_blob, BlobKind.CHAIN)
     tree = collect_rosters(blobs, read_blob, verifier).tree
     used_numbers = list(_list_used_numbers(sources, logs))
@@ -104,9 +107,8 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     known_numbers = [*used_numbers, *(roster.number for roster in rosters.tree.rosters.values())]
     number = choose_epoch_number(unix_time, prepare_times, known_numbers, request.first_version)
     roster = replace(_create_roster(rosters.tree, base_name, signer, participants), number=number, parent=parent_name)
-    version = history.head_version  # A withdrawn version supplies the parameters only if the admin names it.
-    if version != request.max_version or version not in history.complete_versions:
-        version = history.find_newest_complete_version()
+    # A withdrawn version supplies the parameters only if the admin names it.
+    version = history.find_newest_complete_version() if request.max_version is None else request.max_version
     snapshot = describe_snapshot(number, model := history.build_model(version))
     nonces = {member_id: item.nonce for member_id, item in participants.items()}
     parent_hash = history.hashes[history.head_version]
@@ -137,7 +139,7 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     changes = _describe_roster_changes(rosters.tree.rosters[head_roster_hash], roster)
     epoch_numbers = {item.epoch_number for item in rosters.tree.rosters.values()}
     losses = [*history_losses, *lost_updates, *lost_pins, *describe_lost_rollbacks(history, logs, epoch_numbers)]
-    losses += [f"the setting {conflict}" for conflict in rosters.tree.merge_branches(base_name)[1]]
+    losses += [f"the setting {conflict}" for conflict in rosters.tree.merge_branches(base_name, reported_names)[1]]
     other_admin_ids = sorted(roster.select_members(Role.ADMIN).keys() - {signer.identity.member_id})
     return RestoreReport(
         number,

@@ -1,13 +1,14 @@
 """The decisions of a restore. No I/O.
 
 Invariant: an epoch starts only if each of its replicas has installed it with an unused nonce, its number exceeds that
-of every version and roster before it, and its roster lists no certificate that any known roster has revoked. An epoch's
-first roster is signed before the epoch starts, which it may never do, so no setting is taken from it in another branch.
+of every version and roster before it, and its roster lists no certificate that any known roster has revoked, unless it
+was added again later. An epoch's first roster is signed before the epoch starts, which it may never do, so no setting
+is taken from it in another branch.
 """
 
-import functools
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,14 +16,13 @@ from volary.identity.roster import MAX_FINGERPRINT_COUNT
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Epoch, Member, Role, Roster, get_bank
 from volary.store.recovery.roster_fields import (
-    SettingKey,
+    BUFFER_KEY,
     copy_settings,
-    describe_setting,
-    get_setting,
     list_setting_keys,
-    merge_enrolments,
+    merge_additions,
     merge_policies,
 )
+from volary.store.recovery.setting_merge import SettingMerge
 
 VERSIONS_PER_SECOND = 1000
 """More than any store commits, since each version needs two fsynced transactions and a step."""
@@ -67,6 +67,13 @@ def check_installation(epoch: Epoch, member_id: str, nonce: str | None, unix_tim
         )
 
 
+class _Revocation(NamedTuple):
+    key: str
+    generation: int
+    """The number of earlier revocations of `key` in its branch."""
+    roster_name: str
+
+
 class RosterTree:
     """Every known roster. A restore from older data starts a branch, and the lost branch may hold revocations."""
 
@@ -76,7 +83,12 @@ class RosterTree:
         self._parents: dict[str, str] = {}
         self._origins: dict[str, str] = {}
         """By fingerprint: that of the certificate with which its member was added."""
-        revocations: dict[str, set[str]] = {}
+        self._revocations: set[_Revocation] = set()
+        """Those that no readmission has undone."""
+        readmissions: list[tuple[_Revocation, Roster]] = []
+        # By roster hash, then by key: the last revocation in that roster's branch.
+        last_revocations: dict[str, dict[str, _Revocation]] = {}
+        revoked_keys: dict[str, set[str]] = {}
         for name, roster in self.rosters.items():
             if parent_name := self._find_parent(roster):
                 self._parents[name] = parent_name
@@ -93,13 +105,34 @@ class RosterTree:
             previous = [
                 item for item in parent.members.values() if item.role is not Role.REPLICA or not roster.is_epoch_start
             ]
-            inherited = revocations.get(parent_name or "", set())
-            removed = self._list_keys(previous) - self._list_keys(roster.members.values())
-            revocations[name] = (inherited | removed) - self._list_readmitted_keys(roster)
+            inherited = last_revocations.get(parent_name or "", {})
+            readmitted_keys = self._list_readmitted_keys(roster)
+            removed_keys = self._list_keys(previous) - self._list_keys(roster.members.values()) - readmitted_keys
+            added = {
+                key: _Revocation(key, inherited[key].generation + 1 if key in inherited else 0, name)
+                for key in removed_keys
+            }
+            self._revocations.update(added.values())
+            inherited_keys = revoked_keys.get(parent_name or "", set())
+            readmissions += [(inherited[key], roster) for key in inherited_keys & readmitted_keys]
+            last_revocations[name] = inherited | added if added else inherited
+            revoked_keys[name] = (inherited_keys | removed_keys) - readmitted_keys
+        for revocation, roster in readmissions:
+            self._undo_revocation(revocation, roster)
         parent_names = set(self._parents.values())
         self.leaf_names = [name for name in self.rosters if name not in parent_names]
         """Oldest first."""
-        self._revoked_keys = set[str]().union(*(revocations[name] for name in self.leaf_names))
+        self._revoked_keys = {item.key for item in self._revocations}
+
+    def _undo_revocation(self, revocation: _Revocation, readmitting_roster: Roster) -> None:
+        """It is undone in every branch that inherited it. So are its counterparts in the branches of earlier epochs."""
+        self._revocations.discard(revocation)
+        if not readmitting_roster.is_epoch_start:
+            self._revocations.difference_update(
+                revocation._replace(roster_name=name)
+                for name, roster in self.rosters.items()
+                if roster.epoch_number < readmitting_roster.epoch_number
+            )
 
     def _find_parent(self, roster: Roster) -> str | None:
         if roster.parent is None or self.rosters.get(roster.parent, roster).number < roster.number:
@@ -123,6 +156,16 @@ class RosterTree:
         """Return whether any branch has revoked the certificate, or its member."""
         return not self._revoked_keys.isdisjoint([fingerprint, f"member {self._origins.get(fingerprint)}"])
 
+    def has_own_revocation(self, name: str) -> bool:
+        """Return whether another branch has a revocation that the chain of `name` has not repeated since their fork."""
+        ancestors = set(self.list_ancestors(name))
+        for other_name in {item.roster_name for item in self._revocations} - ancestors:
+            later_names = ancestors.difference(self.list_ancestors(other_name))
+            keys = {item.key for item in self._revocations if item.roster_name == other_name}
+            if keys - {item.key for item in self._revocations if item.roster_name in later_names}:
+                return True
+        return False
+
     def list_ancestors(self, name: str) -> list[str]:
         """Return `name` and its ancestors, newest first."""
         names = [name]
@@ -135,10 +178,10 @@ class RosterTree:
         names = (other for other in reversed(self.rosters) if other == name or not self.rosters[other].is_epoch_start)
         return next(other for other in names if name in self.list_ancestors(other))
 
-    def merge_branches(self, base_name: str) -> tuple[Roster, list[str]]:
+    def merge_branches(self, base_name: str, reported_names: Collection[str] = ()) -> tuple[Roster, list[str]]:
         """Return the roster `base_name` with every branch's changes, and the settings that conflict with that result.
 
-        Its replicas stay as they are.
+        Its replicas stay as they are. The conflicts of the rosters `reported_names` are omitted.
         """
         base, branch_names = self.rosters[base_name], self._list_branches(base_name)
         leaves, branches = ([self.rosters[name] for name in names] for names in (self.leaf_names, branch_names))
@@ -147,11 +190,19 @@ class RosterTree:
             for member_id, member in roster.members.items():
                 if member.role is not Role.REPLICA and (merged := self._merge_member(members.get(member_id), member)):
                     members[member_id] = merged
-        roster, conflicts = self._merge_settings(replace(base, members=members), base_name, branch_names)
+        settings, conflicts = SettingMerge(self.rosters, self.list_ancestors, base_name), list[str]()
+        for name, branch in zip(branch_names, branches, strict=True):
+            shared_ids = sorted(branch.members.keys() & members.keys())
+            member_ids = [key for key in shared_ids if branch.members[key].role is members[key].role]
+            branch_conflicts = settings.add_branch(name, list(list_setting_keys(branch, member_ids)))
+            conflicts += [] if name in reported_names else branch_conflicts
+        sources = {key: self.rosters[name] for key, name in settings.source_names.items()}
+        roster = copy_settings(replace(base, members=members), sources)
         trainer_ids = set(roster.select_members(Role.TRAINER))
         limit = max([roster.parameters.max_trainers_per_bank, *Counter(map(get_bank, trainer_ids)).values()])
+        roster = merge_additions(roster, sources.get(BUFFER_KEY, base), branches, trainer_ids - base.members.keys())
         roster = replace(
-            merge_enrolments(roster, branches, trainer_ids - base.members.keys()),
+            roster,
             parameters=replace(roster.parameters, max_trainers_per_bank=limit),
             members=roster.members | base.select_members(Role.REPLICA),
         )
@@ -159,8 +210,8 @@ class RosterTree:
             roster = replace(roster, privacy=(merged_policy := merge_policies(policies)))
             conflicts += [
                 f"the schedule of the privacy policy in roster {item.number}, {item.privacy}"
-                for item in branches
-                if item.privacy and not merged_policy.can_replace(item.privacy)
+                for name, item in zip(branch_names, branches, strict=True)
+                if name not in reported_names and item.privacy and not merged_policy.can_replace(item.privacy)
             ]
         if any(leaf.requires_certificates for leaf in leaves):
             roster = replace(roster, requires_certificates=True)
@@ -182,37 +233,6 @@ class RosterTree:
             if other not in related_names and self._parents.get(other) in related_names:
                 related_names[other] = True
         return [other for other, is_diverged in related_names.items() if is_diverged]
-
-    def _merge_settings(self, roster: Roster, base_name: str, branch_names: list[str]) -> tuple[Roster, list[str]]:
-        """A three-way merge. A branch's value applies unless the selected branch has changed it since their fork.
-
-        A value that a newer branch had at any time is outdated: a restore or a merge has already applied it there.
-        """
-        source_names: dict[SettingKey, str] = {}
-        conflicts = []
-
-        @functools.cache
-        def list_rosters_since_fork(name: str, other_name: str) -> list[Roster]:
-            names, other_names = self.list_ancestors(name), set(self.list_ancestors(other_name))
-            return [self.rosters[item] for item in names[: len(set(names) - other_names) + 1]]
-
-        for index, name in enumerate(branch_names):
-            branch = self.rosters[name]
-            newer_rosters = [
-                item for other in (base_name, *branch_names[:index]) for item in list_rosters_since_fork(other, name)
-            ]
-            shared_ids = sorted(branch.members.keys() & roster.members.keys())
-            member_ids = [key for key in shared_ids if branch.members[key].role is roster.members[key].role]
-            for key in list_setting_keys(branch, member_ids):
-                value = get_setting(branch, key)
-                if any(get_setting(item, key) == value for item in newer_rosters):
-                    continue
-                selected_rosters = list_rosters_since_fork(source_names.get(key, base_name), name)
-                if len({get_setting(item, key) for item in selected_rosters}) == 1:
-                    source_names[key] = name
-                else:
-                    conflicts.append(describe_setting(branch, key))
-        return copy_settings(roster, {key: self.rosters[name] for key, name in source_names.items()}), conflicts
 
     def _merge_member(self, other: Member | None, member: Member) -> Member | None:
         others = other.fingerprints if other and other.role is member.role else ()

@@ -5,13 +5,15 @@ from typing import Any, TypeAlias
 
 from msgspec.structs import asdict, replace
 
+from volary.identity.roster import scale_parameters
 from volary.protocol.privacy import PrivacyPolicy
-from volary.protocol.roster import Roster
+from volary.protocol.roster import Role, Roster, get_bank
 
 SettingKey: TypeAlias = tuple[str | None, tuple[str, ...]]
 """A member ID, or None for `Parameters`, with the names of fields that are valid only together."""
 
 _BUFFER_FIELDS = ("buffer_size", "max_byzantine_count", "minimum")
+BUFFER_KEY: SettingKey = None, _BUFFER_FIELDS
 _CHAIN_FIELDS = ("number", "parent", "epoch")
 _ROSTER_FIELD_TITLES = {"privacy": "privacy policy", "requires_certificates": "requirement of certificates"}
 _MEMBER_FIELD_TITLES = {"fingerprints": "certificates", "record_count": "record count"}
@@ -38,7 +40,7 @@ def list_differences(old: Roster, new: Roster) -> list[str]:
 
 
 def list_setting_keys(roster: Roster, member_ids: Iterable[str]) -> Iterator[SettingKey]:
-    yield None, _BUFFER_FIELDS
+    yield BUFFER_KEY
     yield from ((None, (name,)) for name in asdict(roster.parameters) if name not in _BUFFER_FIELDS)
     yield from ((member_id, names) for member_id in member_ids for names in (("record_count",), ("url",)))
 
@@ -48,6 +50,19 @@ def get_setting(roster: Roster, key: SettingKey) -> tuple[Any, ...]:
     member_id, names = key
     owner = roster.parameters if member_id is None else roster.members.get(member_id)
     return tuple(getattr(owner, name, None) for name in names)
+
+
+def list_changed_settings(old: Roster, new: Roster) -> list[SettingKey]:
+    member_ids = (key for key in old.members | new.members if old.members.get(key) != new.members.get(key))
+    return [key for key in list_setting_keys(new, member_ids) if get_setting(old, key) != get_setting(new, key)]
+
+
+def has_setting(roster: Roster, source: Roster, key: SettingKey) -> bool:
+    """Return whether `roster` has the value of `source`, or the value that a merge derives from it."""
+    candidates = [source]
+    if key == BUFFER_KEY:
+        candidates.append(_scale_buffer(replace(roster, parameters=source.parameters), source))
+    return any(get_setting(roster, key) == get_setting(candidate, key) for candidate in candidates)
 
 
 def describe_setting(roster: Roster, key: SettingKey) -> str:
@@ -77,10 +92,21 @@ def merge_policies(policies: Sequence[PrivacyPolicy]) -> PrivacyPolicy:
     )
 
 
-def merge_enrolments(base: Roster, others: Iterable[Roster], trainer_ids: set[str]) -> Roster:
-    """Return `base` with the enrolments of `others`, limited to `trainer_ids`."""
-    enrolments = list(base.enrolments or ())
-    for enrolment in (item for other in others for item in other.enrolments or ()):
-        if added_ids := enrolment.intersection(trainer_ids).difference(*enrolments):
-            enrolments.append(added_ids)
-    return replace(base, enrolments=tuple(enrolments)) if enrolments else base
+def _scale_buffer(roster: Roster, source: Roster) -> Roster:
+    """Raise K and f, which are those of `source`, as an addition of the trainers that `source` lacks would."""
+    trainer_ids = roster.select_members(Role.TRAINER).keys()
+    previous_count = len(trainer_ids & source.members.keys())
+    return replace(roster, parameters=scale_parameters(roster.parameters, previous_count, len(trainer_ids)))
+
+
+def merge_additions(roster: Roster, buffer_source: Roster, branches: Iterable[Roster], added_ids: set[str]) -> Roster:
+    """Return `roster` with the K, f and enrolments for the trainers `added_ids`, which come from `branches`."""
+    scaled = _scale_buffer(roster, buffer_source)
+    others = [enrolment for branch in branches for enrolment in branch.enrolments or ()]
+    if scaled.parameters != roster.parameters and len(set(map(get_bank, added_ids))) > 1:
+        others.append(frozenset(added_ids))
+    enrolments = list(roster.enrolments or ())
+    for enrolment in others:
+        if member_ids := enrolment.intersection(added_ids).difference(*enrolments):
+            enrolments.append(member_ids)
+    return replace(scaled, enrolments=tuple(enrolments)) if enrolments else scaled

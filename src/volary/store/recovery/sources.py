@@ -115,8 +115,8 @@ class Sources:
 
     @functools.cached_property
     def _named_versions(self) -> set[int]:
-        """Those whose hash a ledger or a verification report in it states."""
-        versions = {ledger.head.version for ledger in self.ledgers}
+        """Those whose hash a ledger, a verification report in it, or a manifest outside the segments states."""
+        versions = {ledger.head.version for ledger in self.ledgers} | set(self.list_committed_versions().values())
         for signed in (signed for ledger in self.ledgers for signed in ledger.verification_reports.values()):
             with contextlib.suppress(IntegrityError):
                 versions.add(decode_object(signed.body, VerificationReport).head_version)
