@@ -1,6 +1,4 @@
 import contextlib
-import json
-import re
 import socket
 import subprocess
 import sys
@@ -17,29 +15,16 @@ from volary.identity.roster import parse_url
 from volary.operations.node_files import load_client_config
 from volary.testbed.network import Network
 
-AUDIT_EXIT_CODES = {"passed": 0, "incomplete": 3}
-
-
-def parse_verdict(output, is_json):
-    verdict = json.loads(output)["verdict"] if is_json else re.findall(r"^Audit (\w+)", output, re.MULTILINE)[-1]
-    assert verdict in AUDIT_EXIT_CODES, output
-    return verdict
-
 
 @pytest.fixture
 def run_volary(tmp_path, monkeypatch):
-    """Return a function that runs a command line in `tmp_path` and returns its output. Errors propagate.
-
-    Without `exit_code`, a command must succeed, and an audit must have no finding and exit as its verdict requires.
-    """
+    """Return a function that runs a command line in `tmp_path` and returns its output. Errors propagate."""
     monkeypatch.chdir(tmp_path)
 
-    def run_command(command_line, exit_code=None):
+    def run_command(command_line, exit_code=0):
         arguments = command_line.split()
         result = CliRunner().invoke(create_app(arguments[0]), arguments, catch_exceptions=False)
-        if arguments[0] == "audit" and exit_code is None and not {"--backup", "--require-verified-from"} & {*arguments}:
-            exit_code = AUDIT_EXIT_CODES[parse_verdict(result.stdout, "--json" in arguments)]
-        assert result.exit_code == (exit_code or 0), result.output
+        assert result.exit_code == exit_code, result.output
         return result.stdout
 
     return run_command

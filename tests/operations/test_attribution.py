@@ -89,5 +89,7 @@ def test_correct_guess_of_an_update_does_not_match_its_id(cluster, run_volary):
     guess = UpdateHeader(trainer.member_id, 1, 0, compute_hash(payload))
     assert replace(header, nonce="") == guess and compute_update_id(guess) != update_id
     assert run_volary(f"outcome observer.toml {update_id}") == "merged in version 1, from another bank\n"
-    report = json.loads(run_volary(f"audit observer.toml --json --state-directory {trainer.config.state_directory}"))
+    report = json.loads(
+        run_volary(f"audit observer.toml --json --state-directory {trainer.config.state_directory}", exit_code=3)
+    )
     assert (report["acknowledgement_count"], report["are_records_checked"]) == (1, False)

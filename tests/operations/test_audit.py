@@ -166,11 +166,11 @@ def test_acknowledged_update_without_an_outcome_is_found(store, client, tmp_path
 def test_recomputation_covers_what_is_retained_and_readable(cluster, run_volary):
     cluster.call(cluster.commit_versions(6))
     cluster.call(wait_until(lambda: len(cluster.replicas[0].blobs.directory.payloads.list_locations()) <= 6))
-    assert json.loads(run_volary("audit aggregator.toml --json"))["recomputed_versions"][:2] == [6, 5]
+    assert json.loads(run_volary("audit aggregator.toml --json", exit_code=3))["recomputed_versions"][:2] == [6, 5]
     with pytest.raises(RefusalError) as raised:
         run_volary("audit aggregator.toml --recompute 1")
     assert raised.value.reason is Reason.NOT_RETAINED
-    assert json.loads(run_volary("audit observer.toml --json"))["recomputed_versions"] == []
+    assert json.loads(run_volary("audit observer.toml --json", exit_code=3))["recomputed_versions"] == []
     with pytest.raises(InputError, match="role"):
         run_volary("audit observer.toml --recompute 6")
 

@@ -60,7 +60,7 @@ def test_backup_of_a_running_store_is_audited_and_exported_without_it(store, run
     store.call(store.commit_versions(8))
     head_version = store.replicas[0].ledger.view.head.version
     models = {version: store.call(download_model(store, version)) for version in (1, head_version - 1, head_version)}
-    run_volary("audit aggregator.toml")
+    run_volary("audit aggregator.toml", exit_code=3)
     assert f"up to version {head_version}, with 1 pins" in run_volary("store backup store.toml backup")
     store.call(stop_replicas(store))
     store.consortium.credentials["operator/observer"].private_key.unlink()

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.fraud.test_adaptation import SCHEMA, generate_columns, write_records
+from tests.support.cluster import AGGREGATOR_ID
 from tests.support.restore import create_backup, lose_disks, restore_store
 from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
@@ -21,10 +22,12 @@ from volary.fraud.adaptation.adaptation import adapt_file, measure_model
 from volary.fraud.input.holdout import compute_fingerprints
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.records.loader import DataConfig, LocalData
+from volary.identity.signatures import Signer
 from volary.operations import following
 from volary.operations.following import lock_history
 from volary.protocol.blobs import BlobKind
 from volary.protocol.evaluation import EvaluationStatus, VersionQuality
+from volary.protocol.verification import VerificationReport
 
 MODEL = FraudModel(design_model(SCHEMA, 10_000))
 CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
@@ -85,13 +88,16 @@ def test_inverted_or_misaligned_labels_leave_the_deployed_model_unchanged(cluste
 
 
 @pytest.mark.parametrize("clean_status_count", [0, 1])
-def test_nothing_is_promoted_under_an_alarm(follow_once, monkeypatch, clean_status_count):
-    mismatches = iter([{}] * clean_status_count)
+def test_nothing_is_promoted_under_an_alarm(cluster, follow_once, monkeypatch, clean_status_count):
+    head = cluster.replicas[0].ledger.view.head
+    report = VerificationReport(1, head.version, head.hash, matched=(), mismatched=((2, 2),))
+    alarms = {AGGREGATOR_ID: Signer(cluster.consortium.credentials[AGGREGATOR_ID]).sign(report)}
+    get_reports, reports = StoreClient.get_verification_reports, iter([{}] * clean_status_count)
 
-    async def fetch_mismatches(client):
-        return next(mismatches, {"auditor": ((2, 2),)})
+    async def get_alarmed_reports(client):
+        return replace(await get_reports(client), reports=next(reports, alarms))
 
-    monkeypatch.setattr("volary.operations.following.fetch_mismatches", fetch_mismatches)
+    monkeypatch.setattr(StoreClient, "get_verification_reports", get_alarmed_reports)
     assert follow_once() == "alarm" and not Path("deployed").exists()
 
 

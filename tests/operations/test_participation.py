@@ -237,7 +237,7 @@ def test_one_command_enrols_many_banks_with_one_roster(cluster, run_volary):
     assert "Roster 1: 20 trainers, K = 8, f = 2" in text and "from K = 3" in text
     assert cluster.call(cluster.commit_versions()).manifest.seal.buffer_size == 3
     assert "of K = 3 updates" in run_volary("status admin.toml")
-    run_volary("audit admin.toml")
+    run_volary("audit admin.toml", exit_code=3)
     run_volary("consortium set admin.toml -f 2")
     assert "of K = 8 updates" in run_volary("status admin.toml")
 

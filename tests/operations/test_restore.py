@@ -96,7 +96,7 @@ def test_documented_procedure_keeps_versions_pins_and_outcomes_and_reuses_no_num
     run_volary("rollback admin.toml 1")
     assert np.array_equal(store.call(download_model(store)), models[1])
     for config in ("aggregator.toml", "observer.toml"):
-        report = json.loads(run_volary(f"audit {config} --json"))
+        report = json.loads(run_volary(f"audit {config} --json", exit_code=3))
         assert report["findings"] == [] and [(item["first"], item["last"]) for item in report["unverified_ranges"]] == [
             (1, 2)
         ]
@@ -139,7 +139,7 @@ def test_pending_update_gets_an_outcome(store, run_volary):
     assert (outcome.state, outcome.version, report.rejected_count) == (UpdateState.REJECTED, report.epoch, 1)
     assert store.call(client.poll_head()).response.last_sequence == 1
     assert outcome.reason == "rolled_back"
-    assert json.loads(run_volary("audit aggregator.toml --json"))["findings"] == []
+    assert json.loads(run_volary("audit aggregator.toml --json", exit_code=3))["findings"] == []
 
 
 def test_backup_that_is_restored_twice_reuses_no_number(store):
@@ -168,7 +168,7 @@ def test_retention_and_a_later_restore_work_across_gaps(store, run_volary):
     store.call(wait_until(lambda: all(not 1 < version < second_epoch + 4 for version in replica.snapshots.by_version)))
     store.call(wait_until(lambda: replica.get_health().state == "ready"))
     assert np.array_equal(store.call(download_model(store, 1)), pinned_model)
-    assert json.loads(run_volary("audit aggregator.toml --json"))["findings"] == []
+    assert json.loads(run_volary("audit aggregator.toml --json", exit_code=3))["findings"] == []
 
 
 def test_newest_source_wins_in_any_order_and_sources_complete_each_other(store):
@@ -229,7 +229,7 @@ def test_newer_backup_that_turns_up_after_a_restore_can_replace_its_epoch(store,
     report = store.call(restore_store(store, newer_backup, max_version=4))
     assert report.epoch > first_report.epoch and report.pins == [4]
     assert np.array_equal(store.call(download_model(store, 4)), model)
-    assert json.loads(run_volary("audit aggregator.toml --json"))["findings"] == []
+    assert json.loads(run_volary("audit aggregator.toml --json", exit_code=3))["findings"] == []
 
 
 def test_best_version_survives_unless_it_is_lost(store, run_volary):

@@ -188,4 +188,4 @@ def test_restores_keep_exactly_what_was_confirmed(cluster, run_volary, seed):
         operator.restore_store,
     ]:
         run_step()
-    assert "Audit failed" not in run_volary("audit aggregator.toml")
+    assert "Audit failed" not in run_volary("audit aggregator.toml", exit_code=3)

@@ -97,7 +97,7 @@ def test_admin_can_keep_the_parameters_and_the_pin_of_a_withdrawn_number(store, 
         poll_until(lambda: trainer.synchronize() == report.epoch)
         assert np.array_equal(trainer.flat, model)
     store.call(store.commit_versions())
-    assert "Audit failed" not in run_volary("audit aggregator.toml")
+    assert "Audit failed" not in run_volary("audit aggregator.toml", exit_code=3)
     backup = store.call(create_backup(store))
     assert "the withdrawn version 2" in run_volary(f"export admin.toml model --version 2 --backup {backup}")
     store.call(lose_disks(store))

@@ -160,7 +160,7 @@ async def test_archived_records_come_in_blocks_and_only_to_operators(store, monk
 @pytest.mark.parametrize("cluster", [{"parameters": SINGLE_UPDATE}], indirect=True)
 def test_command_saves_its_position_beside_the_configuration(cluster, run_volary, tmp_path):
     cluster.call(cluster.commit_versions(11))
-    assert "Audited before" not in run_volary("audit observer.toml")
+    assert "Audited before" not in run_volary("audit observer.toml", exit_code=3)
     assert (tmp_path / "observer.audited").exists()
-    assert "Audited before    versions 0 to 7" in run_volary("audit observer.toml")
-    assert json.loads(run_volary("audit observer.toml --full --json"))["first_version"] == 0
+    assert "Audited before    versions 0 to 7" in run_volary("audit observer.toml", exit_code=3)
+    assert json.loads(run_volary("audit observer.toml --full --json", exit_code=3))["first_version"] == 0

@@ -81,7 +81,7 @@ def test_audit_names_the_versions_that_nobody_verified(cluster, run_volary, monk
     assert "nobody has verified version 1." in run_volary("audit observer.toml", exit_code=3)
     assert run_volary("audit aggregator.toml").endswith("Audit passed.\n")
     cluster.call(cluster.commit_versions(6))
-    report = json.loads(run_volary("audit aggregator.toml --json"))
+    report = json.loads(run_volary("audit aggregator.toml --json", exit_code=3))
     assert (report["verdict"], report["recomputed_versions"]) == ("incomplete", [7, 6, 4])
     deleted, other_rule = report["unverified_ranges"]
     assert "retention" in deleted["reason"] and f"rule version {min(RULES) - 1}" in other_rule["reason"]
