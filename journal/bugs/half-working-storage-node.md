@@ -24,4 +24,4 @@ The probe of a failed node touched no disk, and a node reported only its free sp
 
 **Costs.** A slow node of three still costs more than a dead one. A replica that cannot reach the nodes sends its own clients to the replicas. While a node is slow, each trainer can lose up to 12 s a minute.
 
-**Tests.** `tests/storage/test_partial_failures.py`, and the deadline's and the bypass's in `tests/storage/test_endpoints.py`.
+**Tests.** `tests/storage/test_partial_failures.py`, and the deadline's and the bypass's in `tests/storage/test_endpoints.py`. `tests/storage/test_default_timeouts.py` checks the default values in virtual time.

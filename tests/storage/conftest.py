@@ -10,7 +10,10 @@ from volary.store.submit import payload_repair
 
 @pytest.fixture(autouse=True)
 def tolerate_slow_nodes(monkeypatch):
-    """A stopped node refuses connections at once. A node that is slow on a loaded machine must not count as failed."""
+    """A stopped node refuses connections at once. A node that is slow on a loaded machine must not count as failed.
+
+    test_default_timeouts.py checks the default values.
+    """
     call_node = StorageCalls.call_node
 
     async def call_without_stall_timeout(calls, node_id, path, message, response_type, stall_timeout=None, *arguments):

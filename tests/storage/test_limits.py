@@ -19,6 +19,7 @@ from volary.protocol.storage import Registration, RegistrationResult
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.storage import admission, node, submission
 from volary.storage.admission import UploadPacer
+from volary.storage.node import MAX_SERVER_ROSTER_AGE_SECONDS
 from volary.storage.submission import StorageSubmissions
 from volary.store.shards import inventories
 from volary.store.shards.bundles import create_bundle
@@ -152,3 +153,24 @@ async def test_a_node_with_an_old_roster_serves_no_slices(tmp_path):
         await wait_until(lambda: not follower.is_ready)
         with pytest.raises(UnavailableError, match="no contact with a quorum"):
             await calls.read_bundles(node_id, [(compute_update_id(header), 1)])
+
+
+@pytest.mark.integration
+async def test_a_node_serves_slices_until_its_roster_is_30_seconds_old(tmp_path, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr("volary.storage.follower.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(node, "MAX_SERVER_ROSTER_AGE_SECONDS", MAX_SERVER_ROSTER_AGE_SECONDS)
+    async with ShardedCluster(tmp_path, 2) as cluster:
+        calls, node_id, is_cut_off = cluster.nodes[0].calls, cluster.get_node_id(1), asyncio.Event()
+
+        async def fail_poll(*_):
+            is_cut_off.set()
+            raise UnavailableError("no route")
+
+        cluster.nodes[1].follower.client.poll_head = fail_poll
+        await is_cut_off.wait()
+        clock.now = 29.9
+        assert await calls.read_bundles(node_id, []) == []
+        clock.now = 30.0
+        with pytest.raises(UnavailableError, match="no contact with a quorum"):
+            await calls.read_bundles(node_id, [])
