@@ -82,6 +82,7 @@ class InventoryChanges(msgspec.Struct, frozen=True):
     is_gateway_stalled: bool
     """The node serves no member. It still holds and computes its slices."""
     is_disk_failing: bool = False
+    """The node may have lost any slice that its inventory lists."""
     has_unreadable_records: bool = False
     """The node may hold any slice that its inventory omits."""
     is_partial: bool = False

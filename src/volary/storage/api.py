@@ -201,7 +201,7 @@ class SliceApi:
             free_disk_bytes=log.disk.free_bytes,
             is_disk_full=not log.disk.is_writable,
             is_gateway_stalled=self.is_gateway_stalled(),
-            is_disk_failing=log.disk.is_failing and not log.disk.is_full,
+            is_disk_failing=log.disk.is_failing,
             has_unreadable_records=log.has_unreadable_records,
             is_partial=next_cursor != log.cursor,
         )

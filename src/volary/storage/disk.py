@@ -1,6 +1,7 @@
 """Whether this node's volume accepts writes. A node whose writes fail or hang must count as down for new slices."""
 
 import asyncio
+import errno
 import math
 import os
 import shutil
@@ -21,7 +22,7 @@ class DiskMonitor:
         self._directory = directory
         self._min_free_bytes = min_free_bytes
         self.free_bytes = shutil.disk_usage(directory).free
-        self._failure_time = -math.inf
+        self._failure_time = self._no_space_time = -math.inf
         self._start_times: list[float] = []
         """Of the running writes, oldest first."""
 
@@ -31,9 +32,13 @@ class DiskMonitor:
 
     @property
     def is_failing(self) -> bool:
-        """A recent write has failed, or one has been running for MAX_WRITE_SECONDS."""
+        """A recent write has failed, or one has been running for MAX_WRITE_SECONDS.
+
+        ENOSPC counts only unless `is_full`. Any other fault may have destroyed slices, also on a full disk.
+        """
         is_stalled = bool(self._start_times) and time.monotonic() - self._start_times[0] > MAX_WRITE_SECONDS
-        return is_stalled or time.monotonic() - self._failure_time < FAILURE_SECONDS
+        failure_time = self._failure_time if self.is_full else max(self._failure_time, self._no_space_time)
+        return is_stalled or time.monotonic() - failure_time < FAILURE_SECONDS
 
     @property
     def is_writable(self) -> bool:
@@ -44,8 +49,11 @@ class DiskMonitor:
         self._start_times.append(start_time := time.monotonic())
         try:
             await asyncio.to_thread(write)
-        except OSError:
-            self._failure_time = time.monotonic()
+        except OSError as error:
+            if error.errno == errno.ENOSPC:
+                self._no_space_time = time.monotonic()
+            else:
+                self._failure_time = time.monotonic()
             raise
         finally:
             self._start_times.remove(start_time)

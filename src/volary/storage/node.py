@@ -75,7 +75,7 @@ class StorageNode:
         if not self.follower.is_ready:
             return "no_quorum"
         if not self.log.disk.is_writable:
-            return "disk_full" if self.log.disk.is_full else "disk_failing"
+            return "disk_failing" if self.log.disk.is_failing else "disk_full"
         return "read_errors" if self.log.has_unreadable_records else "ready"
 
     async def maintain_resources(self) -> None:

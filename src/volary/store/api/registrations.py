@@ -63,9 +63,9 @@ class RegistrationApi:
         except _PayloadNeededError:
             return RegistrationResult()
         except _CopiesMissingError as error:
-            update_id, holdings = str(error), self.storage.holdings
+            update_id = str(error)
             message = f"the storage nodes have not reported every copy of update {update_id}"
-            masks = {node_id: holdings.get_mask(node_id, update_id) for node_id in self.membership.storage_nodes}
+            masks = self.storage.holdings.get_counted_masks(update_id)
             return RegistrationResult(refusal=Refusal(Reason.UNAVAILABLE, message), reported_masks=masks)
         except RefusalError as error:
             return RegistrationResult(refusal=Refusal(error.reason, error.message, error.expected))

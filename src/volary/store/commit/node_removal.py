@@ -1,7 +1,7 @@
 """Decides whether storage nodes may leave the roster.
 
 Invariant: a removal is accepted only on evidence that it takes no last copy of a pending update. A node that does not
-answer, or cannot read all of its records, may hold any slice.
+answer, cannot read all of its records or has a failing disk may hold any slice. One node's report is no such evidence.
 """
 
 from collections.abc import Sequence, Set

@@ -294,7 +294,7 @@ class ReplicatedBlobs:
 
         This replica lacks them. Each peer gets one request per MAX_SEARCH_COUNT updates, instead of one per update.
         """
-        names = list(self.storage.holdings.find_scarce_slices(update_ids, 1, self.storage.reachable_ids))
+        names = list(self.storage.holdings.find_sourceless_slices(update_ids, self.storage.reachable_ids))
         missing_counts = dict.fromkeys(names, 1)
         for result in await self.search_peers(names):
             missing_counts = {

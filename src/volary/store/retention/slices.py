@@ -96,7 +96,7 @@ class SliceMaintenance:
         update_ids = [name for name in pending if name in self._previously_pending_ids]
         self._settled_ids = set(update_ids)
         self._previously_pending_ids = set(pending) if storage.holdings.change_times else set()
-        masks = await self._find_scarce_slices(update_ids, storage.reachable_ids)
+        masks = await self._find_scarce_slices(update_ids, storage.reachable_ids - storage.holdings.failing_ids)
         if masks and self._is_repairer():
             urgent_masks = storage.holdings.find_scarce_slices(masks, AGREEMENT_COUNT, storage.reachable_ids)
             urgent_items = [(name, mask & masks[name]) for name, mask in urgent_masks.items()]
@@ -105,20 +105,20 @@ class SliceMaintenance:
                 self._start_repairs("pending", list(masks.items())[::-1], COPY_COUNT, _MAX_REPAIR_COUNT)
 
     async def repair_retained_updates(self) -> None:
-        """Only audits read these, so a node's copies count until it returns without them or is revoked."""
+        """Only audits read these, so the copies of an unreachable node count until it is revoked."""
         masks = await self._find_scarce_slices(list(self._versions), None)
         if masks and self._is_repairer():
             sample = random.sample(list(masks.items()), min(len(masks), 4 * _MAX_REPAIR_COUNT))
             self._start_repairs("retained", sample, COPY_COUNT, len(sample))
 
     async def _find_scarce_slices(self, update_ids: list[str], node_ids: Collection[str] | None) -> dict[str, int]:
-        """A slice without any copy is omitted: its trainer uploads a pending update again."""
+        """A slice that none of `node_ids` reports is omitted: its trainer uploads a pending update again."""
         holdings, masks = self._storage.holdings, dict[str, int]()
         if not self._storage.is_active:  # The replicas then copy the updates.
             return {}
         for start in range(0, len(update_ids), _SCAN_CHUNK_SIZE):
             scarce = holdings.find_scarce_slices(update_ids[start : start + _SCAN_CHUNK_SIZE], COPY_COUNT, node_ids)
-            absent = holdings.find_scarce_slices(scarce, 1, node_ids)
+            absent = holdings.find_sourceless_slices(scarce, node_ids)
             masks |= {update_id: mask & ~absent.get(update_id, 0) for update_id, mask in scarce.items()}
             await asyncio.sleep(0)
         return {update_id: mask for update_id, mask in masks.items() if mask}

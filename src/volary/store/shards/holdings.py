@@ -1,6 +1,9 @@
 """What each storage node has told this replica that it holds. No I/O.
 
 A node may lie about itself, which makes it one of the two nodes whose loss an update survives.
+
+Invariant: a slice on a failing disk never counts as a copy, since its node keeps reporting what it once fsynced.
+It remains a source, because the disk may still be readable.
 """
 
 import functools
@@ -22,9 +25,11 @@ class Holdings:
         """By update ID: when a node last reported it."""
         self.truncated_ids: set[str] = set()
         """The nodes that have reported more than `max_update_count` updates."""
+        self.failing_ids: set[str] = set()
+        """The nodes whose last report had `is_disk_failing`."""
         self._reporter_counts: Counter[str] = Counter()
         self._durable_ids: set[str] = set()
-        """Some of the updates for which `is_durable` holds. Most scans skip them."""
+        """Some of the updates of which COPY_COUNT nodes have reported each slice. Most scans skip them."""
 
     def apply_changes(self, node_id: str, masks: Mapping[str, int], now: float) -> None:
         node_masks = self.masks.setdefault(node_id, {})
@@ -40,6 +45,7 @@ class Holdings:
 
     def remove_node(self, node_id: str) -> None:
         self.truncated_ids.discard(node_id)
+        self.failing_ids.discard(node_id)
         for update_id in self.masks.pop(node_id, {}):
             self._durable_ids.discard(update_id)
             self._reporter_counts[update_id] -= 1
@@ -64,7 +70,19 @@ class Holdings:
         self, update_ids: Collection[str], copy_count: int, node_ids: Collection[str] | None = None
     ) -> dict[str, int]:
         """Return, by update that has any, the slices with under `copy_count` copies on `node_ids` (default: all)."""
-        included_ids = self.masks.keys() if node_ids is None else self.masks.keys() & node_ids
+        counted_ids = set(self.masks if node_ids is None else node_ids) - self.failing_ids
+        return self._find_scarce_reports(update_ids, copy_count, counted_ids)
+
+    def find_sourceless_slices(
+        self, update_ids: Collection[str], node_ids: Collection[str] | None = None
+    ) -> dict[str, int]:
+        """Return, by update that has any, the slices that none of `node_ids` (default: all) has reported."""
+        return self._find_scarce_reports(update_ids, 1, self.masks if node_ids is None else node_ids)
+
+    def _find_scarce_reports(
+        self, update_ids: Collection[str], copy_count: int, node_ids: Collection[str]
+    ) -> dict[str, int]:
+        included_ids = self.masks.keys() & node_ids
         if copy_count + len(self.masks) - len(included_ids) <= COPY_COUNT:
             unknown_ids = [update_id for update_id in update_ids if update_id not in self._durable_ids]
             update_ids = self._scan_updates(unknown_ids, COPY_COUNT, self.masks)
@@ -80,8 +98,12 @@ class Holdings:
         scarce_masks = map(select_scarce, *(map(masks.get, update_ids) for masks in inventories))
         return {update_id: mask for update_id, mask in zip(update_ids, scarce_masks, strict=True) if mask}
 
+    def get_counted_masks(self, update_id: str) -> dict[str, int]:
+        """Return, by node, the slices of `update_id` that count as copies."""
+        return {key: masks.get(update_id, 0) for key, masks in self.masks.items() if key not in self.failing_ids}
+
     def is_durable(self, update_id: str) -> bool:
-        return select_covered((masks.get(update_id, 0) for masks in self.masks.values()), COPY_COUNT) == self.full_mask
+        return select_covered(self.get_counted_masks(update_id).values(), COPY_COUNT) == self.full_mask
 
     def select_sources(self, update_id: str, mask: int, node_ids: Iterable[str]) -> dict[str, int]:
         """Divide the slices in `mask` among their first holders in `node_ids`. One without a holder is omitted."""

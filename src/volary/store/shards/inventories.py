@@ -41,7 +41,6 @@ class _Follower:
     state: str = "starting"
     free_disk_bytes: int | None = None
     is_gateway_stalled: bool = False
-    is_disk_failing: bool = False
     has_unreadable_records: bool = False
     is_partial: bool = False
     poll_time: float = -math.inf
@@ -81,7 +80,7 @@ class Inventories:
     def select_incomplete_nodes(self) -> set[str]:
         """Return the nodes that may hold more than the holdings show, although they have answered."""
         node_ids = {key for key, item in self._followers.items() if item.has_unreadable_records or item.is_partial}
-        return node_ids | self._holdings.truncated_ids
+        return node_ids | self._holdings.truncated_ids | self._holdings.failing_ids
 
     def is_overdue(self, node_id: str) -> bool:
         """Return whether the node's heartbeat is late. That shows a failure seconds before it is `unreachable`."""
@@ -93,7 +92,7 @@ class Inventories:
     def _get_reported_state(self, node_id: str) -> str:
         """Read errors and a stalled gateway change no placement, since the node still stores and computes slices."""
         state, follower = self._get_state(node_id), self._followers.get(node_id, _Follower())
-        if state == "disk_full" and follower.is_disk_failing:
+        if state == "disk_full" and node_id in self._holdings.failing_ids:
             return "disk_failing"
         if state == "ready" and follower.has_unreadable_records:
             return "read_errors"
@@ -169,6 +168,7 @@ class Inventories:
         follower.is_partial = changes.is_partial
         follower.state = "starting" if changes.is_partial else "disk_full" if changes.is_disk_full else "ready"
         follower.free_disk_bytes, follower.is_gateway_stalled = changes.free_disk_bytes, changes.is_gateway_stalled
-        follower.is_disk_failing = changes.is_disk_failing
+        failing_ids = self._holdings.failing_ids
+        (failing_ids.add if changes.is_disk_failing else failing_ids.discard)(node_id)
         follower.has_unreadable_records = changes.has_unreadable_records
         return len(changes.masks)

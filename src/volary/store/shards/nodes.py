@@ -31,6 +31,8 @@ _COPY_STALL_SECONDS = 2 * COPY_TIMEOUT_SECONDS + 5
 _COPY_CONCURRENCY = 4
 """Orders per node, which hide each other's round trips."""
 _READ_PENALTY_SECONDS = 120.0
+_MIN_REMAINING_COPY_COUNT = 2
+"""Per slice, after a revocation. A single copy may be damaged or unreadable before its node's scrub detects that."""
 _UNCOMMITTED_VERSION_COUNT = 8
 """Room in the holdings for updates that are pending or abandoned, in versions."""
 
@@ -118,8 +120,10 @@ class StorageNodes:
         return len(unknown_ids) >= COPY_COUNT or self.holdings.is_corroborated(update_id)
 
     def select_dependent_updates(self, removed_ids: Set[str], update_ids: Collection[str]) -> list[str]:
-        """Return the updates with a slice that `removed_ids` may hold, and that no other reachable node has."""
-        masks = self.holdings.find_scarce_slices(update_ids, 1, self.reachable_ids - removed_ids)
+        """Return the updates with a slice that `removed_ids` may hold, and that has too few other reachable copies."""
+        masks = self.holdings.find_scarce_slices(
+            update_ids, _MIN_REMAINING_COPY_COUNT, self.reachable_ids - removed_ids
+        )
         if not removed_ids <= self.reachable_ids - self.inventories.select_incomplete_nodes():
             return list(masks)
         get_mask = self.holdings.get_mask
@@ -138,7 +142,7 @@ class StorageNodes:
             return set(update_ids)
         if not await self.inventories.refresh() or self.inventories.select_incomplete_nodes():
             return set()
-        return set(self.holdings.find_scarce_slices(update_ids, 1))
+        return set(self.holdings.find_sourceless_slices(update_ids))
 
     async def fetch_envelope(self, update_id: str, is_quick: bool = False) -> bytes | None:
         """Assemble an update from its slices. Return None unless reachable nodes deliver all of them.
@@ -231,9 +235,14 @@ class StorageNodes:
         self._penalty_end_times[node_id] = time.monotonic() + _READ_PENALTY_SECONDS
 
     def _sort_sources(self, node_ids: list[str]) -> list[str]:
-        """Move the nodes whose reads have failed to the end, the most recent last, and overdue ones behind those."""
-        now, is_overdue = time.monotonic(), self.inventories.is_overdue
-        return sorted(node_ids, key=lambda key: (is_overdue(key), max(now, self._penalty_end_times.get(key, now))))
+        """Move the nodes whose reads have failed to the end, the most recent last, then overdue or failing ones."""
+        now = time.monotonic()
+
+        def get_sort_key(node_id: str) -> tuple[bool, float]:
+            is_suspect = self.inventories.is_overdue(node_id) or node_id in self.holdings.failing_ids
+            return is_suspect, max(now, self._penalty_end_times.get(node_id, now))
+
+        return sorted(node_ids, key=get_sort_key)
 
     def _shuffle_reachable(self) -> list[str]:
         node_ids = sorted(self.reachable_ids)
