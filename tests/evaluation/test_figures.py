@@ -77,14 +77,16 @@ def test_figure_follows_a_refresh_at_two_of_five_banks():
 
 @pytest.mark.parametrize(("bank_count", "max_attacker_count"), [(3, 0), (3, 1), (12, 1), (21, 10), (100, 10)])
 def test_mean_of_the_honest_reports_is_within_the_margin_of_the_figure(bank_count, max_attacker_count):
+    """Also without the margin's term for the sampling error."""
     rng = np.random.default_rng(0)
     for _ in range(50):
         auprcs, attacker_count = rng.beta(2, 1, bank_count), rng.integers(max_attacker_count + 1)
         auprcs[:attacker_count] = rng.choice([0, 1, rng.random()])
         figure = Consortium(bank_count, max_attacker_count).evaluate_versions(auprcs).best
-        assert abs(figure.auprc - auprcs[attacker_count:].mean()) <= figure.auprc_margin + 1e-4
-        margin = (max_attacker_count * np.ptp(auprcs) + np.sqrt(bank_count / 400)) / (bank_count - max_attacker_count)
-        assert figure.auprc_margin <= margin + 0.01
+        report_margin = figure.auprc_margin - np.sqrt(bank_count / 400) / (bank_count - max_attacker_count)
+        covered_error = 1 if figure.auprc_margin == 1 else report_margin  # The published margin is at most 1.
+        assert abs(figure.auprc - auprcs[attacker_count:].mean()) <= covered_error + 1e-4
+        assert report_margin <= max_attacker_count / (bank_count - max_attacker_count) * np.ptp(auprcs) + 0.01
 
 
 def test_claimed_fraud_count_does_not_move_the_figure():

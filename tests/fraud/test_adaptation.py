@@ -192,12 +192,8 @@ def test_too_few_frauds_leave_the_output_unchanged(directory, tmp_path, fraud_ra
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("options", HOLDOUT_OPTIONS)
-def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(
-    directory, tmp_path, request, seed, options
-):
+def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(directory, tmp_path, seed, options):
     """A quarter has about eight frauds, and the shared version ranks them at random."""
-    if not options and seed in (1, 2):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=InputError, reason="only 4 frauds are held out"))
     data_path = write_records(tmp_path / "few.parquet", seed, ["own"], 3000, 0.011)
     run_command("adapt", directory / "shared", data_path, tmp_path / "adapted", *options)
     later_path = write_records(tmp_path / "later.parquet", 99, ["own"], 10_000, 0.011)

@@ -136,6 +136,41 @@ def test_holdout_of_the_commands_is_untrained_whatever_the_first_history(tmp_pat
         assert (tmp_path / "state/holdout_split").read_bytes() == split_content
 
 
+def test_model_that_was_adapted_without_the_trainer_can_be_calibrated_on_its_holdout(tmp_path):
+    bank = Bank(tmp_path, 4)
+    for day in range(250):
+        bank.write_day(day, day)
+    holdout = bank.refresh_records().holdout
+    records = bank.sample_records(has_trainer_split=False)
+    assert records.maturity_days == 0 and not get_fingerprints(records.training) & get_fingerprints(holdout)
+
+
+def create_small_bank(directory):
+    """Its trainer holds out under five frauds."""
+    bank, indices = Bank(directory, 4), np.arange(3000)
+    changes = {"time": FIRST_TIME + 864 * indices, "is_fraud": (indices % 40 == 0) & (indices < 2400)}
+    pq.write_table(pa.table(generate_columns(4, 0, 3000) | changes), directory / "data/a.parquet")
+    bank.config_path.write_text(TRAINER_FILE + "label_maturity_days = 0\n")
+    bank.config = load_config(bank.config_path, TrainConfig)
+    bank.refresh_records()
+    return bank
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer has reserved too few frauds")
+def test_enlarged_holdout_is_untrained(tmp_path):
+    bank = create_small_bank(tmp_path)
+    assert not get_fingerprints(bank.sample_records().validation) & bank.trained
+
+
+def test_trainer_holdout_with_too_few_frauds_is_enlarged_except_for_a_comparison(tmp_path, caplog):
+    bank = create_small_bank(tmp_path)
+    records = bank.sample_records()
+    assert records.validation.labels.sum() >= 5 and not records.is_trainer_split and "may have trained" in caplog.text
+    save_model(model_path := tmp_path / "shared", FraudModel(design_model(SCHEMA, 10_000)), 1)
+    with pytest.raises(InputError, match="--training-data"):
+        run_command("compare", bank.config.data.path, model_path, "--trainer", bank.config_path)
+
+
 def test_commands_claim_nothing_about_an_unknown_trainer(tmp_path, caplog):
     bank = Bank(tmp_path, 5, MAX_REPORT_DAYS)
     for day in range(200):

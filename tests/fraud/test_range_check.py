@@ -184,6 +184,28 @@ def test_small_calls_in_cents_are_refused_until_the_unit_is_right(tmp_path, call
     assert count_refusals(scorer, amounts, call_size) < 100
 
 
+@pytest.mark.parametrize("repeat_count", [100, 150, 990, 1500])
+def test_repeated_value_of_a_warm_up_refuses_no_record(tmp_path, repeat_count):
+    amounts = np.append(np.full(repeat_count, 0.01), draw_values(count=300))
+    assert not count_refusals(Scorer(write_model(tmp_path, SCHEMA)), amounts, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="card tests have the statistics of a wrong unit")
+def test_first_records_that_are_card_tests_refuse_no_later_record(tmp_path):
+    count_refusals(scorer := Scorer(write_model(tmp_path, SCHEMA)), np.linspace(0.01, 0.2, 100), 1)
+    assert not count_refusals(scorer, draw_values(count=100), 1)
+
+
+@pytest.mark.parametrize("null_interval", [50, 2])
+def test_null_values_do_not_interrupt_the_refusal_of_cents(tmp_path, null_interval):
+    scorer, amounts = Scorer(write_model(tmp_path, SCHEMA)), 100 * draw_values(count=1500)
+    amounts[::null_interval] = np.nan
+    count_refusals(scorer, amounts[:200], 1)
+    assert count_refusals(scorer, amounts[200:], 1) == 1300
+    assert count_refusals(scorer, np.full(300, np.nan), 1) < 100
+    assert count_refusals(scorer, amounts[1:2], 1)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one value cannot show its unit")
 def test_first_records_in_cents_are_refused(tmp_path):
     assert count_refusals(Scorer(write_model(tmp_path, SCHEMA)), 100 * draw_values(count=99), 1)

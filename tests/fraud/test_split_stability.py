@@ -17,6 +17,7 @@ from tests.fraud.test_time_split import FIRST_TIME, load_records, report_late, w
 from volary.fraud.input.holdout import TimeWindow
 from volary.fraud.records.split_state import SPLIT_FILE_NAME
 from volary.protocol.encoding import encode_object
+from volary.protocol.errors import InputError
 from volary.protocol.monitoring import DataProblem, SplitProblem
 from volary.trainer.health import TrainerHealth
 
@@ -70,6 +71,24 @@ def test_null_labels_that_inflate_the_fraud_rate_wait_and_are_reported_until_cor
     write_days(tmp_path, range(300))
     records = load_records(tmp_path, label_maturity_days=0)
     assert max(get_indices(records.holdout)) > 29_900 and not records.warnings
+
+
+@pytest.mark.parametrize("first_day", [150, 270])
+@pytest.mark.parametrize("maturity_days", [0, 7])
+def test_pending_days_after_a_lasting_share_of_null_labels_keep_the_holdout(tmp_path, first_day, maturity_days):
+    write_days(tmp_path, range(300), is_fraud=hide_labels(first_day, 0.15))
+    before = load_records(tmp_path, label_maturity_days=maturity_days)
+    write_days(tmp_path, range(300, 304), "b.parquet", is_fraud=hide_labels(300, 1, hides_frauds=False))
+    after = load_records(tmp_path, label_maturity_days=maturity_days)
+    assert len(after.holdout) > 0.8 * len(before.holdout) and max(get_indices(after.holdout)) < 30_000
+    assert not after.warnings
+
+
+def test_steadily_rising_share_of_null_labels_is_pending_from_its_start(tmp_path):
+    write_days(
+        tmp_path, range(300), is_fraud=lambda indices: hide_labels(240, (indices - 24_000) / 6000, False)(indices)
+    )
+    assert max(get_indices(load_records(tmp_path, label_maturity_days=0).holdout)) < 24_700
 
 
 def test_mostly_unlabelled_records_are_reported(tmp_path):
@@ -126,6 +145,19 @@ def test_record_that_trained_under_an_early_date_is_not_held_out_after_its_corre
         assert not holdout & trained and len(holdout & set(range(10_300, 10_600))) > 100
 
 
+def test_failed_load_does_not_forget_the_records_that_trained_under_an_early_date(tmp_path):
+    write_days(tmp_path, range(100))
+    write_days(tmp_path, range(100, 103), "b.parquet", time=shift_times(-365))
+    trained = get_indices(load_records(tmp_path).training)
+    write_days(tmp_path, range(100, 103), "b.parquet")
+    (invalid_path := tmp_path / "data/c.parquet").write_text("damaged")
+    with pytest.raises(InputError, match=r"c\.parquet"):
+        load_records(tmp_path)
+    invalid_path.unlink()
+    holdout = get_indices(load_records(tmp_path).holdout)
+    assert holdout and not holdout & trained and not (tmp_path / "state/removed_keys").exists()
+
+
 def test_new_record_that_equals_an_old_one_is_held_out_from_a_rewritten_file(tmp_path):
     columns = {"amount": lambda indices: indices % 10_000, "merchant": lambda indices: indices % 10_000}
     write_days(tmp_path, range(100), **columns)
@@ -164,6 +196,22 @@ def test_labels_that_stay_pending_after_a_complete_history_do_not_count(tmp_path
         records = load_records(tmp_path)
         assert max(get_indices(records.holdout)) == pytest.approx(100 * final_day_count, abs=50)
         assert bool(records.warnings) == (day_count < 220)
+
+
+def test_insignificant_deficit_does_not_make_pending_labels_final(tmp_path):
+    write_days(tmp_path, range(100))
+    load_records(tmp_path)
+    write_days(tmp_path, range(110), is_fraud=report_late(10, 110))
+    load_records(tmp_path)
+    write_days(tmp_path, range(140), is_fraud=report_late(3, 140))
+    assert load_records(tmp_path).state.maturity_days == 120
+
+
+def test_deficit_that_lasts_for_the_default_period_ends_the_waiver(tmp_path):
+    for day_count, delay_days in [(100, 0), (110, 10), (230, 10), (270, 0)]:
+        write_days(tmp_path, range(day_count), is_fraud=report_late(delay_days, day_count))
+        records = load_records(tmp_path)
+    assert max(get_indices(records.holdout)) < 15_000 and not records.warnings
 
 
 @pytest.mark.parametrize(("day_count", "expected_days"), [(100, 0), (300, 120)])

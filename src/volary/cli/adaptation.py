@@ -44,7 +44,7 @@ def _describe_split(split: str, is_trainer_split: bool, maturity_days: float | N
         text = f"They are later than the training records{scope}, and label_maturity_days is {maturity_days or 0:g}."
     if is_trainer_split:
         return f"{text} The trainer holds them out."
-    return f"{text} Whether the shared version has trained on them is unknown without --trainer."
+    return f"{text} Whether the shared version has trained on them is unknown, since the split is not a trainer's."
 
 
 @add_data_options

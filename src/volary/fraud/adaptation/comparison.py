@@ -81,7 +81,7 @@ def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: C
     if options.training_path:
         training_records = sample_records(msgspec.structs.replace(config, path=options.training_path), schema, rng)
     else:
-        training_records = sample_records(config, schema, rng, options.trainer_directory)
+        training_records = sample_records(config, schema, rng, options.trainer_directory, allows_enlargement=False)
         warn_of_unknown_maturity(config, training_records)
     is_compared, records = _select_records(config, schema, None if options.training_path else training_records.split)
 

@@ -6,10 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from volary.codec.layout import FloatArray
-from volary.evaluation.blending import check_class_counts
+from volary.evaluation.blending import MIN_CLASS_COUNT, check_class_counts
 from volary.evaluation.ranking import rank_scores
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.holdout import HoldoutSplit
@@ -22,6 +23,9 @@ logger = logging.getLogger(__name__)
 MAX_TRAINING_COUNTS = (400_000, 100_000)
 """Of legitimate records and frauds, like the next."""
 MAX_VALIDATION_COUNTS = (200_000, 20_000)
+_MAX_SMALL_BANK_FRAUD_COUNT = 200
+"""With more training frauds, a holdout lacks frauds for another reason than its size."""
+_ENLARGED_FRACTION = 0.25
 _THREAD_COUNT = 4
 _TASK_ROW_COUNT = 8192
 
@@ -60,10 +64,13 @@ def sample_records(
     rng: np.random.Generator,
     trainer_directory: Path | None = None,
     state_directory: Path | None = None,
+    *,
+    allows_enlargement: bool = True,
 ) -> BankRecords:
     """`validation` is the holdout of the trainer whose state is in `trainer_directory`, or else of a separate split.
 
-    `state_directory` keeps the encoded records and the split for the next call.
+    `state_directory` keeps the encoded records and the split for the next call. With `allows_enlargement`, a small
+    bank whose holdout has too few frauds gets a separate, larger one, on which the shared version may have trained.
     Recent frauds wait for the legitimate records of their time, or anything that is new would count as fraud.
     """
     data = LocalData(config, schema, rng, state_directory, is_trainer_split=False)
@@ -71,6 +78,20 @@ def sample_records(
     if trainer_directory is not None:
         data.adopt_trainer_split(trainer_directory)
     records = data.load()
+    is_small_bank = records.source.fraud_count <= _MAX_SMALL_BANK_FRAUD_COUNT
+    if allows_enlargement and is_small_bank and records.holdout_fraud_count < MIN_CLASS_COUNT:
+        fraction = max(config.holdout_fraction, _ENLARGED_FRACTION)
+        logger.warning(
+            "the holdout has %d frauds, expected at least %d, so a separate split with holdout_fraction %g is used."
+            " The shared version may have trained on its holdout, and then looks better than it is",
+            records.holdout_fraud_count,
+            MIN_CLASS_COUNT,
+            fraction,
+        )
+        data = LocalData(
+            msgspec.structs.replace(config, holdout_fraction=fraction), schema, rng, is_trainer_split=False
+        )
+        records = data.load()
     for warning in records.warnings:
         logger.warning("%s", warning.message)
     training = concatenate_datasets(
@@ -87,7 +108,8 @@ def sample_records(
         for batch in records.stream_holdout()
     ]
     validation = concatenate_datasets([training.select_rows(slice(0)), *parts])
-    check_class_counts(validation.labels, "the held-out records", "add records, raise the trainer's `holdout_fraction`")
+    advice = "add newer records" if allows_enlargement else "compare on newer records with --training-data"
+    check_class_counts(validation.labels, "the held-out records", advice)
     state, weight = records.state, fraud_rate / legitimate_rate
     split_fields = state.create_split(schema), state.is_later_than_training, data.is_trainer_split, state.maturity_days
     return BankRecords(training, validation, weight, *split_fields)

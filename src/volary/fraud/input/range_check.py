@@ -122,18 +122,24 @@ class RangeCheck:
             raise InputError(f"`differing_columns` names {unknown}, which are not numeric columns of the model")
 
     def check_sums(self, sums: ColumnSums, prefix: str = "", min_value_count: int = MIN_VALUE_COUNT) -> None:
-        """Hours of the day and columns without statistics are not checked."""
-        schema = self._schema
-        for name, statistics, column in zip(schema.numeric_columns, _list_statistics(schema), sums.T, strict=True):
+        for problem in self.find_problems(sums, min_value_count).values():
+            raise InputError(f"{prefix}{problem}")
+
+    def find_problems(self, sums: ColumnSums, min_value_count: int = MIN_VALUE_COUNT) -> dict[int, str]:
+        """Return a message by column index. Hours of the day and columns without statistics are not checked."""
+        schema, problems = self._schema, {}
+        columns = zip(schema.numeric_columns, _list_statistics(schema), sums.T, strict=True)
+        for index, (name, statistics, column) in enumerate(columns):
             is_exempt = name in schema.timestamp_columns or normalize_column_name(name) in self._differing_columns
             if is_exempt or statistics == DEFAULT_STATISTICS or column[0] < min_value_count:
                 continue
             if problem := _describe_misfit(statistics, column):
-                raise InputError(
-                    f"{prefix}column {name!r} does not fit the model's statistics, whose typical value is"
+                problems[index] = (
+                    f"column {name!r} does not fit the model's statistics, whose typical value is"
                     f" {self._compute_typical_value(name):.3g}: {problem}. Convert it to the consortium's unit. If the"
                     " unit is right, name the column in `differing_columns` (option --differing-column)"
                 )
+        return problems
 
     def _compute_typical_value(self, name: str) -> float:
         offsets, units = self._schema.list_scalings()

@@ -36,7 +36,7 @@ from volary.fraud.input.tabular import stream_file
 from volary.fraud.input.ten_digit_dates import find_ambiguous_files
 from volary.fraud.records.cache import DamagedEntryError, Entry, Part, RecordCache
 from volary.fraud.records.problems import SplitReview, SplitWarning
-from volary.fraud.records.redated import find_redated_records
+from volary.fraud.records.redated import RemovedKeyStore, find_redated_records
 from volary.fraud.records.source import RecordSource, TrainingPart, decode_rows
 from volary.fraud.records.split_state import (
     SPLIT_FILE_NAME,
@@ -45,6 +45,7 @@ from volary.fraud.records.split_state import (
     encode_fingerprints,
     load_state,
     plan_state,
+    plan_training_window,
     save_state,
 )
 from volary.fraud.records.timeline import (
@@ -60,6 +61,7 @@ from volary.protocol.errors import InputError
 logger = logging.getLogger(__name__)
 
 CACHE_DIRECTORY_NAME = "records"
+REMOVED_KEYS_DIRECTORY_NAME = "removed_keys"
 
 
 class DataConfig(ReadOptions, frozen=True, kw_only=True):
@@ -136,7 +138,7 @@ class LocalData:
         self._options = ReadOptions(**{name: getattr(config, name) for name in ReadOptions.__struct_fields__})
         self._cache = RecordCache(state_directory / CACHE_DIRECTORY_NAME, schema, self._options, time_column)
         self.state = load_state(state_directory)
-        self._removed_keys: list[RecordKeys] = []
+        self._removed_keys = RemovedKeyStore(state_directory / REMOVED_KEYS_DIRECTORY_NAME)
         """Of the files that are gone since the last split: the records that a later time would have reserved."""
 
     def adopt_trainer_split(self, trainer_directory: Path) -> None:
@@ -174,7 +176,7 @@ class LocalData:
     def _record_removal(self, keys: RecordKeys) -> None:
         if self.state is not None and self.state.window is not None:
             rows = (keys.times < self.state.window.start) & (keys.fingerprints < WINDOW_RESERVED_SHARE * 2**64)
-            self._removed_keys.append(RecordKeys(keys.fingerprints[rows], keys.times[rows], keys.labels[rows]))
+            self._removed_keys.save_keys(RecordKeys(keys.fingerprints[rows], keys.times[rows], keys.labels[rows]))
 
     def _plan_state(self, parts: Sequence[Part], timeline: Timeline | None) -> SplitState:
         def read_keys() -> Iterator[RecordKeys]:
@@ -183,7 +185,7 @@ class LocalData:
         state = plan_state(self._settings, self.state, self._schema, timeline, read_keys, self.is_trainer_split)
         split = state.create_split(self._schema)
         reserved = np.frombuffer(self.state.held_out_fingerprints if self.state else b"", "<u8")
-        redated = find_redated_records(self._removed_keys, split, reserved, read_keys)
+        redated = find_redated_records(self._removed_keys.load_keys(), split, reserved, read_keys)
         trained = encode_fingerprints([split.trained_fingerprints, redated])
         return msgspec.structs.replace(state, trained_fingerprints=trained)
 
@@ -237,16 +239,18 @@ class LocalData:
         state = self._plan_state(parts, timeline)
         split, sampler = state.create_split(self._schema), HoldoutSampler()
         split = replace(split, pending_shares=timeline.plan_pending_shares(split.mature_end) if timeline else None)
+        training_split = split
+        if not self.is_trainer_split:
+            training_split = replace(split, window=plan_training_window(state, timeline))
         training_parts, reserved_parts, held_out_parts = [], [], []
         latest_time, record_count, review = state.latest_time, 0, SplitReview(state, timeline)
         for path, part in file_parts:
             self._check_stop()
             keys = part.read_keys()
             roles = split.assign_roles(keys)
+            is_training = (roles if training_split is split else training_split.assign_roles(keys)).is_training
             ranges = [slice(run.start, run.stop) for run in map(part.get_range, Label)]
-            training_parts.append(
-                TrainingPart(part, [int(np.count_nonzero(roles.is_training[rows])) for rows in ranges])
-            )
+            training_parts.append(TrainingPart(part, [int(np.count_nonzero(is_training[rows])) for rows in ranges]))
             reserved_parts.append(keys.fingerprints[roles.is_reserved])
             held_out_parts += [part] if roles.is_held_out.any() else []
             is_fraud = keys.labels == np.uint8(Label.FRAUD)
@@ -254,7 +258,7 @@ class LocalData:
             review.add_records(path, keys)
             record_count += len(part)
             latest_time = max(latest_time, int(keys.times.max()))
-        source = RecordSource(self._schema, split, training_parts, review.fraud_rate, self._rng)
+        source = RecordSource(self._schema, training_split, training_parts, review.fraud_rate, self._rng)
         self._check_source(source, parts, state, sum(sampler.counts))
         holdout, training = self._read_records(parts, sampler.list_indices()), self.read_block(source)
         state = msgspec.structs.replace(
@@ -263,7 +267,7 @@ class LocalData:
         if state != self.state:
             save_state(self._state_directory, state)
             self.state = state
-        self._removed_keys.clear()
+        self._removed_keys.delete_keys()
         training_count = source.legitimate_count + source.fraud_count
         waiting_count = record_count - training_count - sum(sampler.counts)
         legitimate_count, fraud_count = sampler.counts

@@ -33,7 +33,7 @@ def _explain_pending_labels(state: SplitState, timeline: Timeline) -> str | None
         is_late = state.mature_end < timeline.find_period_start((state.maturity_days or 0) + _MAX_LABEL_DELAY_DAYS)
         return "many of their labels are unknown (remove the records that never get one)" if is_late else None
     is_frozen = state.maturity_days and state.mature_end > timeline.find_period_start(DEFAULT_MATURITY_DAYS)
-    return "the last days have under half the usual fraud rate" if state.is_default_waived and is_frozen else None
+    return "the fraud rate fell under half the usual one" if state.is_default_waived and is_frozen else None
 
 
 class SplitReview:

@@ -1,11 +1,45 @@
 """Records that trained under a wrong, early date, and that a corrected file has moved into the holdout's window."""
 
+import shutil
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 
+from volary.files import create_directory, write_file_atomically
 from volary.fraud.input.holdout import Fingerprints, HoldoutSplit, RecordKeys, is_member
 from volary.fraud.input.schema import mix_bits
+from volary.protocol.errors import InputError
+
+_KEY_DTYPE = np.dtype([("fingerprints", "<u8"), ("times", "<i4"), ("labels", "u1")])
+
+
+class RemovedKeyStore:
+    """Keeps the keys of removed files on disk until the next split is saved, so that a crash loses none."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def save_keys(self, keys: RecordKeys) -> None:
+        if not (content := np.rec.fromarrays(list(keys), _KEY_DTYPE).tobytes()):
+            return
+        try:
+            create_directory(self._directory)
+            write_file_atomically(self._directory / f"{blake3(content).hexdigest(16)}.keys", content)
+        except OSError as error:
+            raise InputError(f"cannot write the keys of removed records to {self._directory}: {error}") from error
+
+    def load_keys(self) -> list[RecordKeys]:
+        try:
+            arrays = [np.frombuffer(path.read_bytes(), _KEY_DTYPE) for path in self._directory.glob("*.keys")]
+        except (OSError, ValueError) as error:
+            raise InputError(f"cannot read the keys of removed records in {self._directory}: {error}") from error
+        return [RecordKeys(array["fingerprints"], array["times"], array["labels"]) for array in arrays]
+
+    def delete_keys(self) -> None:
+        """Keys that remain can only keep further records out of the holdout."""
+        shutil.rmtree(self._directory, ignore_errors=True)
 
 
 def _hash_with_times(keys: RecordKeys, sorted_fingerprints: Fingerprints) -> tuple[Fingerprints, Fingerprints]:

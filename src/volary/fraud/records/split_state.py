@@ -63,7 +63,10 @@ class SplitState(msgspec.Struct, frozen=True, kw_only=True):
     latest_time: int = MISSING_TIME
     """Of all records that were present under these time settings. A later record cannot have trained."""
     is_default_waived: bool | None = None
-    """The first decision on whether labels count at once while no maturity is configured. 0.8.0 did not store it."""
+    """Whether labels count at once while no maturity is configured. 0.8.0 did not store it.
+
+    It is decided at the first start, and ends once a deficit of frauds has lasted for the default period.
+    """
 
     @property
     def is_later_than_training(self) -> bool:
@@ -188,6 +191,17 @@ def plan_state(
     )
 
 
+def plan_training_window(state: SplitState, timeline: Timeline | None) -> TimeWindow | None:
+    """For a split that is not the trainer's, return a window that also covers that of a trainer with the same keys.
+
+    Such a trainer applies the default period to a long history. No model may train on its holdout, which calibrates.
+    """
+    if timeline is None or state.window is None or not state.is_default_waived or timeline.has_short_history():
+        return state.window
+    default_window = timeline.plan_window(state.fraction, timeline.find_mature_end(DEFAULT_MATURITY_DAYS))
+    return TimeWindow(*map(min, state.window, default_window or state.window))
+
+
 def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
     """Return whether `previous` has times that mean the same under `settings`."""
     old_format, new_format = (
@@ -223,10 +237,14 @@ def _plan_maturity(
         is_waived = timeline.has_short_history() and not timeline.has_fraud_deficit()
         # An unknown trainer may have waived the period. It has reserved the newest records, whatever it decided.
         is_waived = is_waived or (not is_trainer_split and timeline.has_usual_fraud_rate())
-    if is_waived and not timeline.has_fraud_deficit():
+        had_deficit = False
+    else:
+        had_deficit = previous is not None and bool(previous.maturity_days)
+    if is_waived and (timeline.has_recovered_fraud_rate() if had_deficit else not timeline.has_fraud_deficit()):
         return 0, timeline.find_mature_end(0), True
     mature_end = timeline.find_mature_end(DEFAULT_MATURITY_DAYS)
     if is_waived and previous is not None:  # Labels that were final stay so. Newer ones wait while the deficit lasts.
+        is_waived = not had_deficit or timeline.find_period_start(DEFAULT_MATURITY_DAYS) < previous.window_end
         mature_end = max(mature_end, min(previous.window_end, timeline.newest_time, timeline.labelled_end))
     return DEFAULT_MATURITY_DAYS, mature_end, is_waived
 

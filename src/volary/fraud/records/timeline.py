@@ -9,6 +9,7 @@ from datetime import date, timedelta
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import Label, Labels
 from volary.fraud.input.holdout import (
@@ -44,9 +45,11 @@ _TAIL_DAYS = (7, 30)
 _MIN_DEFICIT_DEVIATIONS = 3.5
 _PENDING_DEFICIT_SHARE = 0.5
 _NEGLIGIBLE_DEFICIT_SHARE = 0.1
+_MIN_RECOVERED_SHARE = 0.8
 _BIN_COUNT = 100
 _UNLABELLED_SHARE_TOLERANCE = 0.05
 _MIN_LABELLED_RATIO = 0.5
+_MIN_CONSTANT_BIN_COUNT = 2
 _MAX_FRAUD_EXCESS = 1.25
 _MAX_WINDOW_SHARE = 1 / 3
 _MAX_WINDOW_DAYS = 28
@@ -100,6 +103,11 @@ class Timeline:
         is_testable = any(expected >= min_count for expected, _ in self._count_tail_frauds())
         return is_testable and not self.has_fraud_deficit(_NEGLIGIBLE_DEFICIT_SHARE)
 
+    def has_recovered_fraud_rate(self) -> bool:
+        """Return whether the last days have about the usual fraud count. An insignificant deficit is no evidence."""
+        counts = self._count_tail_frauds()
+        return bool(counts) and all(actual >= _MIN_RECOVERED_SHARE * expected for expected, actual in counts)
+
     def find_period_start(self, maturity_days: float) -> int:
         """The period ends at the newest record, since the labels of an export are no newer than the export."""
         return self.newest_time - round(maturity_days * _DAY)
@@ -126,15 +134,19 @@ class Timeline:
         is_usual = (legitimate_counts > 0) & (shares >= usual_share - _UNLABELLED_SHARE_TOLERANCE)
         if (index := np.flatnonzero(is_usual)[-1] + 1) == len(starts):
             return UNLIMITED_TIME
-        if shares[-1] < _MIN_LABELLED_RATIO * usual_share:
-            return int(starts[index])
+        end_index = len(starts)
+        if shares[-1] < (min_share := _MIN_LABELLED_RATIO * usual_share):
+            end_index = index + _count_constant_shares(shares[index:], min_share)
         usual_odds = fraud_counts[:index].sum() / legitimate_counts[:index].sum()
+        unusual_bins = slice(index, end_index)
         is_distorted = (
-            usual_share > _MAX_FRAUD_EXCESS * shares[-1]
-            and fraud_counts[index:].sum() > _MAX_FRAUD_EXCESS * usual_odds * legitimate_counts[index:].sum()
+            usual_share > _MAX_FRAUD_EXCESS * shares[end_index - 1]
+            and fraud_counts[unusual_bins].sum()
+            > _MAX_FRAUD_EXCESS * usual_odds * legitimate_counts[unusual_bins].sum()
         )
-        is_recent = starts[index] > self.find_period_start(DEFAULT_MATURITY_DAYS)
-        return int(starts[index]) if is_distorted and is_recent else UNLIMITED_TIME
+        if is_distorted and starts[index] > self.find_period_start(DEFAULT_MATURITY_DAYS):
+            return int(starts[index])
+        return int(starts[end_index]) if end_index < len(starts) else UNLIMITED_TIME
 
     def plan_pending_shares(self, mature_end: int) -> PendingShares | None:
         """Return the shares that give each week after `mature_end` the fraud rate of the final records.
@@ -163,6 +175,17 @@ class Timeline:
         if len(fraud_times) >= fraud_count:
             start = max(start, min(_get_newest_time(times) - _MAX_WINDOW_DAYS * _DAY, int(fraud_times[-fraud_count])))
         return TimeWindow(max(int(times[-2 * count]), start - _MAX_WINDOW_DAYS * _DAY, int(times[0]) + 1), start)
+
+
+def _count_constant_shares(shares: NDArray[np.float64], min_share: float) -> int:
+    """Return how many leading `shares` keep one level of at least `min_share`, or 0 if they fall steadily."""
+    shares = shares[: np.flatnonzero(shares >= min_share).max(initial=-1) + 1]
+    if len(shares) < _MIN_CONSTANT_BIN_COUNT:
+        return 0
+    older_share, newer_share = map(np.median, np.array_split(shares, 2))
+    if older_share - newer_share > _UNLABELLED_SHARE_TOLERANCE or newer_share < min_share:
+        return 0
+    return int(np.flatnonzero(shares >= newer_share - _UNLABELLED_SHARE_TOLERANCE)[-1]) + 1
 
 
 def _get_newest_time(sorted_times: Times) -> int:
