@@ -1,5 +1,6 @@
 """A node with a failing disk keeps reporting its slices. They are a source, but count as no copy."""
 
+import asyncio
 import errno
 import os
 
@@ -100,9 +101,12 @@ async def test_a_revocation_does_not_rely_on_one_copy_whose_loss_is_undetected(t
     async with ShardedCluster(tmp_path, 3) as cluster:
         update_id = await cluster.submit_update(cluster.trainer_ids[0])
         await cluster.add_nodes(2)
-        for path in cluster.nodes[0].log.directory.glob("*.log"):
+        log = cluster.nodes[0].log
+        log.verify_updates = lambda _: asyncio.sleep(0, 0)  # No scrub detects the loss.
+        for path in log.directory.glob("*.log"):
             path.unlink()
         await cluster.revoke_nodes(1, 2)
+        del log.verify_updates
         await cluster.stop_nodes(1, 2, wipe=True)
         assert cluster.is_on_replica(update_id)
         await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
