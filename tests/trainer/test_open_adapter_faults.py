@@ -1,0 +1,77 @@
+"""Loops that the PyTorch and Flower adapters still mishandle. Each test states the correct behaviour."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from tests.support.cluster import run_cluster
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
+from volary.codec.layout import Layout
+from volary.integrations.flower_arrays import ClientParameters
+from volary.protocol.errors import InputError
+from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
+
+pytestmark = pytest.mark.integration
+
+
+class AccumulatingOptimizer(torch.optim.Optimizer):
+    def __init__(self, parameters, lr=0.01, initial_accumulator=0.0):
+        super().__init__(parameters, {"lr": lr})
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter]["accumulator"] = torch.full_like(parameter, initial_accumulator)
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter]["accumulator"] += parameter.grad**2
+
+
+class ReconstructingModel(nn.Module):
+    """A fraud score, and an auxiliary head with the shape of a lookup table."""
+
+    def __init__(self):
+        super().__init__()
+        self.encoder, self.head = nn.Linear(30, 512), nn.Linear(512, 1)
+        self.decoder = nn.Parameter(torch.full((512, 30), 0.01))
+
+    def forward(self, features):
+        hidden = self.encoder(features).tanh()
+        return self.head(hidden)[:, 0], hidden @ self.decoder
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has the neighbours of a Keras kernel")
+def test_flower_table_between_two_vectors_is_refused():
+    tensors = {str(index): np.ones(shape, np.float32) for index, shape in enumerate([(2000,), (2000, 4), (4,)])}
+    layout = Layout.from_tensors(tensors)
+    with pytest.raises(InputError, match="supported_rows"):
+        ClientParameters(tensors).filter_update(layout, np.ones(layout.size, np.float32))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reset passes only `defaults` to the constructor")
+def test_optimizer_keeps_the_state_from_an_optional_argument(tmp_path):
+    model = nn.Linear(50, 1, bias=False)
+    optimizer = AccumulatingOptimizer(model.parameters(), initial_accumulator=1.0)
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=read_shared_tensors(model)) as cluster:
+        with TorchTrainer(create_trainer_config(cluster), model) as trainer:
+            trainer.synchronize()
+            model.weight.grad = torch.zeros_like(model.weight)
+            optimizer.step()
+        assert optimizer.state[model.weight]["accumulator"].min() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="only the fraud score is differentiated")
+def test_auxiliary_head_is_no_table(tmp_path):
+    torch.manual_seed(0)
+    model, features, labels = ReconstructingModel(), torch.randn(64, 30), (torch.arange(64) < 8).float()
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    with (
+        run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=read_shared_tensors(model)) as cluster,
+        TorchTrainer(create_trainer_config(cluster), model) as trainer,
+    ):
+        trainer.synchronize()
+        scores, outputs = model(features)
+        loss = functional.binary_cross_entropy_with_logits(scores, labels) + functional.mse_loss(outputs, features)
+        loss.backward()
+        optimizer.step()
+        trainer.submit()
