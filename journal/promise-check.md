@@ -77,3 +77,8 @@ Two runs with a false signer were incomplete and were repeated. In one, the patc
 - `volary train` and relays, except in the shipped scenarios. The upgrade used SDK trainers.
 - Reverts that include memory, a replica that lies inside Raft, and two liars at once.
 - Reads between the revert of all disks and the restore, which is outside the fault model.
+
+## After the fixes for release 0.9.0
+
+`test_promises_hold_under_faults` passed 20 of 20 times, three at once on 11 cores of a busy machine. `faults.toml` passed on the fresh seed 52811, with 37,449 merged updates and a longest gap of 14.5 s.
+An independent tester (a model) with its own checker found no violation in 103 faults and 516 acknowledgements with storage nodes. That was before the last fixes, which its reading of the code led to.
