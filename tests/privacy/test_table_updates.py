@@ -368,6 +368,18 @@ def test_kernel_between_two_biases_is_no_table(has_biases):
 
 
 @pytest.mark.parametrize(
+    ("previous_shapes", "is_table"),
+    [([], True), ([(ROW_COUNT,)], True), ([(4, 3), (3,)], True), ([(3, ROW_COUNT), *4 * [(ROW_COUNT,)]], False)],
+)
+def test_matrix_between_two_vectors_is_a_table_without_a_previous_kernel(previous_shapes, is_table):
+    shapes = [*previous_shapes, (ROW_COUNT,), (ROW_COUNT, 4), (4,)]
+    tensors = {str(index): np.ones(shape, np.float32) for index, shape in enumerate(shapes)}
+    layout = Layout.from_tensors(tensors)
+    with pytest.raises(InputError, match="supported_rows") if is_table else contextlib.nullcontext():
+        ClientParameters(tensors).filter_update(layout, np.ones(layout.size, np.float32))
+
+
+@pytest.mark.parametrize(
     "has_categories",
     [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a warning"))],
 )

@@ -1,6 +1,5 @@
 """Loops that the PyTorch and Flower adapters still mishandle. Each test states the correct behaviour."""
 
-import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -8,8 +7,6 @@ from torch.nn import functional
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
-from volary.codec.layout import Layout
-from volary.integrations.flower_arrays import ClientParameters
 from volary.protocol.errors import InputError
 from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
 
@@ -38,14 +35,6 @@ class ReconstructingModel(nn.Module):
     def forward(self, features):
         hidden = self.encoder(features).tanh()
         return self.head(hidden)[:, 0], hidden @ self.decoder
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has the neighbours of a Keras kernel")
-def test_flower_table_between_two_vectors_is_refused():
-    tensors = {str(index): np.ones(shape, np.float32) for index, shape in enumerate([(2000,), (2000, 4), (4,)])}
-    layout = Layout.from_tensors(tensors)
-    with pytest.raises(InputError, match="supported_rows"):
-        ClientParameters(tensors).filter_update(layout, np.ones(layout.size, np.float32))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reset passes only `defaults` to the constructor")

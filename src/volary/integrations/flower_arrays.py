@@ -29,10 +29,8 @@ class ClientParameters(GuardedArrayParameters):
         return ()
 
     def _list_table_names(self) -> list[str]:
-        """A kernel of Keras or Flax lies between the previous layer's bias and its own."""
-        names, shapes = list(self.tensor_shapes), list(self.tensor_shapes.values())
-        neighbours = zip(names[1:], shapes, shapes[1:], shapes[2:], strict=False)
-        kernels = {name for name, before, shape, after in neighbours if (before, after) == (shape[:1], shape[1:])}
+        shapes = list(self.tensor_shapes.values())
+        kernels = {name for index, name in enumerate(self.tensor_shapes) if _is_hidden_kernel(shapes, index)}
         return [name for name in super()._list_table_names() if name in self._is_supported or name not in kernels]
 
     def _describe_remedy(self, name: str) -> str:
@@ -40,6 +38,15 @@ class ClientParameters(GuardedArrayParameters):
             "pass the PyTorch module that `fit` trains as `module` to run_client, or pass"
             f" `supported_rows={{{name.lstrip('0') or 0}: rows}}`, with None as `rows` to send every row"
         )
+
+
+def _is_hidden_kernel(shapes: Sequence[tuple[int, ...]], index: int) -> bool:
+    """In Keras, a kernel follows the previous kernel, its bias and any normalization vectors, and precedes its bias."""
+    if not 0 < index < len(shapes) - 1:
+        return False
+    input_shape, output_shape = shapes[index][:1], shapes[index][1:]
+    previous_kernel = next((shape for shape in reversed(shapes[:index]) if shape != input_shape), ())
+    return (shapes[index - 1], shapes[index + 1]) == (input_shape, output_shape) and previous_kernel[-1:] == input_shape
 
 
 def list_names(arrays: Sequence[NDArray[Any]], variance_indices: Collection[int] | None) -> dict[int, str]:
