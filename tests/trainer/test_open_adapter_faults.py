@@ -1,4 +1,4 @@
-"""Loops that the PyTorch and Flower adapters still mishandle. Each test states the correct behaviour."""
+"""Loops that the PyTorch adapter still mishandles. Each test states the correct behaviour."""
 
 import pytest
 import torch
@@ -13,17 +13,6 @@ from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
 pytestmark = pytest.mark.integration
 
 
-class AccumulatingOptimizer(torch.optim.Optimizer):
-    def __init__(self, parameters, lr=0.01, initial_accumulator=0.0):
-        super().__init__(parameters, {"lr": lr})
-        for parameter in self.param_groups[0]["params"]:
-            self.state[parameter]["accumulator"] = torch.full_like(parameter, initial_accumulator)
-
-    def step(self):
-        for parameter in self.param_groups[0]["params"]:
-            self.state[parameter]["accumulator"] += parameter.grad**2
-
-
 class ReconstructingModel(nn.Module):
     """A fraud score, and an auxiliary head with the shape of a lookup table."""
 
@@ -35,18 +24,6 @@ class ReconstructingModel(nn.Module):
     def forward(self, features):
         hidden = self.encoder(features).tanh()
         return self.head(hidden)[:, 0], hidden @ self.decoder
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reset passes only `defaults` to the constructor")
-def test_optimizer_keeps_the_state_from_an_optional_argument(tmp_path):
-    model = nn.Linear(50, 1, bias=False)
-    optimizer = AccumulatingOptimizer(model.parameters(), initial_accumulator=1.0)
-    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=read_shared_tensors(model)) as cluster:
-        with TorchTrainer(create_trainer_config(cluster), model) as trainer:
-            trainer.synchronize()
-            model.weight.grad = torch.zeros_like(model.weight)
-            optimizer.step()
-        assert optimizer.state[model.weight]["accumulator"].min() == 1
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="only the fraud score is differentiated")

@@ -67,7 +67,17 @@ class RenamedArgumentOptimizer(EagerOptimizer):
         super().__init__(parameters, step_size)
 
 
+class OptionalArgumentOptimizer(EagerOptimizer):
+    """Its constructor creates state from an optional argument that `defaults` does not have."""
+
+    def __init__(self, parameters, lr, divisor=2):
+        super().__init__(parameters, lr)
+        for state in self.state.values():
+            state["divisor"].fill_(divisor)
+
+
 OPTIMIZERS = {
+    "optional_argument": OptionalArgumentOptimizer,
     "eager": EagerOptimizer,
     "renamed_argument": RenamedArgumentOptimizer,
     "momentum": functools.partial(torch.optim.SGD, momentum=0.9),
@@ -184,6 +194,30 @@ def test_moments_survive_new_versions_and_another_model_keeps_its_own(tmp_path):
         trainer.synchronize(discard_work=True)
         other_optimizer.step()
     assert other_optimizer.state[other.bias]["step"] == 3
+
+
+def test_first_step_keeps_the_state_from_an_optional_argument_and_updates_the_master_weights():
+    weight = (module := create_module()).linear.weight
+    optimizer = OptionalArgumentOptimizer(module.parameters(), 1, divisor=4)
+    weight.detach().fill_(-3)
+    weight.grad = torch.ones_like(weight)
+    with track_optimizers(OptimizerTracker(module)):
+        optimizer.step()
+    assert weight[0].tolist() == [-3.25] * 16
+
+
+@pytest.mark.parametrize("base_class", [torch.optim.Adagrad, torch.optim.AdamW])
+def test_reset_passes_the_arguments_of_the_base_class_as_keywords(base_class):
+    class ForwardingOptimizer(base_class):
+        def __init__(self, parameters, **options):
+            super().__init__(parameters, **options)
+
+    options = {"initial_accumulator_value": 0.5} if base_class is torch.optim.Adagrad else {}
+    optimizer = ForwardingOptimizer([parameter := nn.Parameter(torch.ones(2))], **options)
+    parameter.grad = torch.ones(2)
+    optimizer.step()
+    assert reset_optimizer(optimizer)
+    torch.testing.assert_close(optimizer.state[parameter], base_class([parameter], **options).state[parameter])
 
 
 def test_reset_gives_adagrad_the_state_of_its_constructor():

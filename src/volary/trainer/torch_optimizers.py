@@ -92,7 +92,7 @@ def reset_optimizer(optimizer: Optimizer, record: _OptimizerRecord | None = None
     if any(optimizer.state.values()) and not record.has_lazy_state:
         inner = getattr(optimizer, "optimizer", optimizer)  # A framework may have wrapped it.
         try:
-            state = _create_initial_state(inner if inner.state is optimizer.state else optimizer)
+            state = _create_initial_state(inner if inner.state is optimizer.state else optimizer, record)
         except Exception:  # The constructor needs other arguments than `defaults`.
             _reset_known_values(optimizer, record)
             return False
@@ -101,16 +101,32 @@ def reset_optimizer(optimizer: Optimizer, record: _OptimizerRecord | None = None
     return True
 
 
-def _create_initial_state(optimizer: Optimizer) -> dict[Any, Any]:
+def _create_initial_state(optimizer: Optimizer, record: _OptimizerRecord) -> dict[Any, Any]:
     """The constructor receives aliases of the parameters, so any hook that it registers has no effect."""
     aliases = {
         tensor: torch.nn.Parameter(tensor.detach(), tensor.requires_grad) for tensor in _list_parameters(optimizer)
     }
     groups = [group | {"params": [aliases[tensor] for tensor in group["params"]]} for group in optimizer.param_groups]
-    names = inspect.signature(type(optimizer)).parameters
+    names = _list_argument_names(optimizer)
     options = {name: value for name, value in optimizer.defaults.items() if name in names}
+    new_optimizer = type(optimizer)(groups, **options)
+    if unknown_names := names - options.keys():
+        _find_weight_keys(new_optimizer, record)  # The copies in `optimizer` may be too outdated to be recognized.
+        raise ValueError(f"`defaults` lacks the constructor arguments {sorted(unknown_names)}")
     parameters: dict[Any, torch.Tensor] = {alias: tensor for tensor, alias in aliases.items()}
-    return {parameters.get(key, key): state for key, state in type(optimizer)(groups, **options).state.items()}
+    return {parameters.get(key, key): state for key, state in new_optimizer.state.items()}
+
+
+def _list_argument_names(optimizer: Optimizer) -> set[str]:
+    """Return the constructor's arguments after the parameters. `**kwargs` stands for those of the base class."""
+    names: set[str] = set()
+    classes = type(optimizer).__mro__
+    for constructor in filter(None, (vars(base).get("__init__") for base in classes[: classes.index(Optimizer)])):
+        arguments = list(inspect.signature(constructor).parameters.values())[2:]
+        names |= {item.name for item in arguments if item.kind not in (item.VAR_POSITIONAL, item.VAR_KEYWORD)}
+        if all(item.kind != item.VAR_KEYWORD for item in arguments):
+            return names
+    return names | optimizer.defaults.keys()
 
 
 def _reset_known_values(optimizer: Optimizer, record: _OptimizerRecord) -> None:
