@@ -546,6 +546,17 @@ def test_balanced_sampling_shows_the_rare_class_by_its_repeats(fraud_label, batc
         balance.check_classes()
 
 
+@pytest.mark.parametrize("repeated_record_count", [1, 9])
+def test_few_recurring_legitimate_records_do_not_make_their_class_rare(repeated_record_count):
+    balance, hashes = ClassBalance(), np.arange(20_000)
+    hashes[:200] %= repeated_record_count
+    balance.add_batch(np.repeat([1.0, -1.0], 10_000), hashes, False)
+    balance.check_classes()
+    balance.add_batch(np.ones(10), np.arange(200, 210), False)
+    with pytest.raises(UnknownLabelsError, match="repeats the records of label 0"):
+        balance.check_classes()
+
+
 def test_guarded_module_can_be_scripted_traced_transformed_and_copied():
     model, features = Network(), create_batch()[0]
     with open_guard(model.eval()):

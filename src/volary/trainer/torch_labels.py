@@ -4,6 +4,8 @@ Invariant: a label is announced, or follows from gradients that are verified to 
 labels. Class 1 counts as fraud unless it is clearly the more common class.
 """
 
+from collections import Counter
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -15,7 +17,8 @@ _SATURATION_THRESHOLDS = (0.0, 1e-3, 1e-2)
 """Below such a probability of a record's label, an epsilon in the loss's logarithm may change its gradient."""
 _MAX_RARE_SHARE, _MAX_FRAUD_SHARE = 0.4, 2 / 3
 """Of the draws and of the distinct records. A loop may have balanced the classes by sampling."""
-_MIN_REPEAT_COUNT = 10
+_MIN_REPEATED_RECORD_COUNT = 10
+"""Of distinct records. Sampling repeats many, and a recurring payment only one."""
 _MIN_RECORD_COUNT, _MAX_HASH_COUNT = 32, 2**17
 
 
@@ -79,7 +82,7 @@ class ClassBalance:
     """Counts draws and distinct records, since a loop may draw both classes equally often."""
 
     def __init__(self) -> None:
-        self._hashes: tuple[set[int], set[int]] = set(), set()
+        self._hashes = Counter[int](), Counter[int]()
         self._draw_counts = [0, 0]
         self._hashed_counts = [0, 0]
         self._is_announced = False
@@ -101,5 +104,6 @@ class ClassBalance:
             raise UnknownLabelsError(f"{share:.0%} of the records have the label 1, which may therefore not be fraud")
         repeats = [count - len(hashes) for count, hashes in zip(self._hashed_counts, self._hashes, strict=True)]
         is_class_zero_rare = repeats[0] * self._hashed_counts[1] > 2 * repeats[1] * self._hashed_counts[0]
-        if is_class_zero_rare and repeats[0] >= _MIN_REPEAT_COUNT and not self._is_announced:
+        repeated_record_count = sum(count > 1 for count in self._hashes[0].values())
+        if is_class_zero_rare and repeated_record_count >= _MIN_REPEATED_RECORD_COUNT and not self._is_announced:
             raise UnknownLabelsError("the loop repeats the records of label 0 more, so label 1 may not be fraud")
