@@ -557,6 +557,24 @@ def test_few_recurring_legitimate_records_do_not_make_their_class_rare(repeated_
         balance.check_classes()
 
 
+class ScaledAutoencoder(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.linear, self.scale = torch.nn.Linear(8, 8), torch.nn.Parameter(torch.ones(8))
+
+    def forward(self, features):
+        return functional.softplus(self.linear(features * self.scale))
+
+
+def test_module_with_a_wrapped_forward_method_can_be_scripted():
+    model, features = ScaledAutoencoder(), torch.ones(4, 8)
+    with open_guard(model):
+        model(features).sum().backward()
+        assert "forward" in vars(model)
+        for scripted in (torch.jit.script(model), torch.jit.script(copy.deepcopy(model))):
+            torch.testing.assert_close(scripted(features), model(features))
+
+
 def test_guarded_module_can_be_scripted_traced_transformed_and_copied():
     model, features = Network(), create_batch()[0]
     with open_guard(model.eval()):

@@ -11,7 +11,7 @@ import warnings
 from collections import UserDict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, is_dataclass, replace
-from types import MethodType, SimpleNamespace
+from types import FunctionType, MethodType, SimpleNamespace
 from typing import Any, NamedTuple, cast
 
 import torch
@@ -217,15 +217,18 @@ def _update_hook() -> None:
 def _wrap_forward(module: torch.nn.Module) -> Iterator[None]:
     """A copy of `module` binds the wrapper to itself, and a pickled one gets the method of its class."""
     attributes, function = vars(module), cast(MethodType, module.forward).__func__
+    dispatch_call = _dispatch_call
 
-    @functools.wraps(function)
     def call_forward(self: torch.nn.Module, /, *arguments: Any, **keywords: Any) -> Any:
         output = function(self, *arguments, **keywords)
-        _dispatch_call(self, arguments, keywords, output)
+        dispatch_call(self, arguments, keywords, output)
         return output
 
+    # TorchScript compiles the source of `function` with the wrapper's globals, so `call_forward` must use no global.
+    namespace = getattr(function, "__globals__", globals())
+    rebound_function = FunctionType(call_forward.__code__, namespace, closure=call_forward.__closure__)
     previous = attributes.get("forward")
-    attributes["forward"] = wrapper = MethodType(call_forward, module)
+    attributes["forward"] = wrapper = MethodType(functools.wraps(function)(rebound_function), module)
     try:
         yield
     finally:
