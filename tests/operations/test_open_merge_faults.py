@@ -8,18 +8,6 @@ from volary.identity.roster import add_members
 pytestmark = pytest.mark.integration
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store's own rosters never revoked the member")
-def test_member_of_a_lost_branch_stays_when_it_is_added_again(consortium, run_volary):  # noqa: F811
-    consortium.add_member(member_id := "bank4/trainer", admin_id=SECOND_ID)
-    member = consortium.roster.members[member_id]
-    consortium.revoke(member_id, SECOND_ID)
-    consortium.restore_backup()
-    run_volary("store restore merge second.toml")
-    consortium.change_roster(lambda roster: add_members(roster, {member_id: member}), SECOND_ID)
-    run_volary("store restore merge second.toml")
-    assert member_id in consortium.roster.members
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two admins' revocations of one key count as one")
 def test_lost_revocation_is_applied_or_printed_after_another_admins_readmission(consortium, run_volary):  # noqa: F811
     member = consortium.roster.members[TRAINER_ID]

@@ -3,10 +3,11 @@
 Invariants, which make a command repeatable after an interruption and on each chain of a successor:
 - A new certificate is saved as STEM.pending before the roster lists it, and becomes STEM.crt afterwards.
 - A fitting certificate beside the request is used again. A later expiry date keeps its fingerprint.
+  `add` replaces one that only rosters lost in a restore list, since their revocation of it still applies.
 - No fingerprint leaves the roster unless its certificate is known to be unused.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
@@ -27,7 +28,14 @@ from volary.identity.certificates import (
 from volary.identity.genesis import read_initial_roster
 from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.provisioning import MemberSpec
-from volary.identity.roster import MAX_FINGERPRINT_COUNT, add_members, check_roster, get_member, renew_member
+from volary.identity.roster import (
+    MAX_FINGERPRINT_COUNT,
+    add_members,
+    check_roster,
+    compute_roster_hash,
+    get_member,
+    renew_member,
+)
 from volary.operations.admin_log import AdminLog
 from volary.operations.node_files import (
     PUBLIC_FILE_MODE,
@@ -43,6 +51,7 @@ from volary.operations.sibling_chains import check_addresses_unused, read_siblin
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role, Roster, get_bank
+from volary.store.recovery.epochs import RosterTree
 
 _CERTIFICATE_SUFFIX = ".crt"
 _PENDING_SUFFIX = ".pending"
@@ -99,13 +108,16 @@ class Issuance:
 
     def add_applicants(self, roster: Roster, chain_id: str) -> Roster:
         members, sibling_rosters = {}, read_sibling_rosters(self._admin, chain_id)
+        lost_fingerprints = self._list_lost_fingerprints(roster, chain_id)
+        lost_fingerprints -= _list_fingerprints(sibling_rosters.values())
         for member_id, applicant in self.applicants.items():
             spec = MemberSpec(member_id, self._grant.role, self._grant.url, self._grant.peer_url)
             issued = self._issue_certificate(applicant, spec)
             if (member := roster.members.get(member_id)) is not None:
                 certificate = self._find_added_certificate(applicant, member, issued)
             else:
-                certificate = next(iter(self._list_saved_certificates(applicant, issued).values()), issued)
+                saved = self._list_saved_certificates(applicant, issued)
+                certificate = next((item for key, item in saved.items() if key not in lost_fingerprints), issued)
                 members[member_id] = spec.create_member(compute_fingerprint(certificate))
                 self._check_replaced_certificate(applicant, compute_fingerprint(certificate), sibling_rosters)
             self._certificates[member_id] = self._match_expiry(certificate, issued)
@@ -152,6 +164,18 @@ class Issuance:
             for certificate in (load_certificate(path) for path in paths if path.exists())
             if is_issued_by(certificate, self._authority.certificate) and can_substitute(certificate, issued)
         }
+
+    def _list_lost_fingerprints(self, roster: Roster, chain_id: str) -> set[str]:
+        """Return the fingerprints that the admin's log lists only in rosters that do not lead to `roster`."""
+        if not roster.epoch_number:
+            return set()
+        log = AdminLog.open_chain(self._admin, chain_id)
+        saved = [*log.read_rosters(), *log.read_unmerged_rosters()]
+        tree = RosterTree({compute_roster_hash(signed): decode_object(signed.body, Roster) for signed in saved})
+        if roster.parent is None or roster.parent not in tree.rosters:
+            return set()
+        ancestors = [roster, *(tree.rosters[name] for name in tree.list_ancestors(roster.parent))]
+        return _list_fingerprints(tree.rosters.values()) - _list_fingerprints(ancestors)
 
     def _match_expiry(self, certificate: x509.Certificate, issued: x509.Certificate) -> x509.Certificate:
         if abs(certificate.not_valid_after_utc - issued.not_valid_after_utc) < _EXPIRY_TOLERANCE:
@@ -244,6 +268,10 @@ class Issuance:
             if compute_fingerprint(certificate) != _read_saved_fingerprint(applicant, _CERTIFICATE_SUFFIX):
                 write_file_atomically(applicant.get_path(_PENDING_SUFFIX), encode_pem(certificate), PUBLIC_FILE_MODE)
         return roster
+
+
+def _list_fingerprints(rosters: Iterable[Roster]) -> set[str]:
+    return {item for roster in rosters for member in roster.members.values() for item in member.fingerprints}
 
 
 def _read_saved_fingerprint(applicant: Applicant, suffix: str) -> str | None:

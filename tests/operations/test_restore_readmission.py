@@ -1,0 +1,24 @@
+"""Members that are added again with their old keys, before or after a restore."""
+
+import pytest
+
+from tests.operations.test_restore_rosters import SECOND_ID, consortium  # noqa: F401
+
+pytestmark = pytest.mark.integration
+
+
+@pytest.mark.parametrize("has_conflict", [False, True])
+def test_member_of_a_lost_branch_stays_when_it_is_added_again(consortium, run_volary, has_conflict):  # noqa: F811
+    add_command = "consortium add second.toml west/one.csr"
+    run_volary("consortium request west/one")
+    run_volary(add_command)
+    consortium.revoke("west/one", SECOND_ID)
+    if has_conflict:
+        run_volary("consortium set second.toml -S 64")
+    consortium.restore_backup()
+    run_volary("consortium set admin.toml -S 100")
+    run_volary("store restore merge second.toml")
+    for _ in range(2):
+        run_volary(add_command)
+    assert "lacks none" in run_volary("store restore merge second.toml")
+    assert "west/one" in run_volary("consortium show west/one.toml")
