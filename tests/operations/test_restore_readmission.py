@@ -22,3 +22,18 @@ def test_member_of_a_lost_branch_stays_when_it_is_added_again(consortium, run_vo
         run_volary(add_command)
     assert "lacks none" in run_volary("store restore merge second.toml")
     assert "west/one" in run_volary("consortium show west/one.toml")
+
+
+def test_renewed_member_that_was_added_again_is_restored(consortium, run_volary):  # noqa: F811
+    run_volary("consortium request west/one")
+    for action in ("add", "renew"):
+        run_volary(f"consortium {action} admin.toml west/one.csr")
+    consortium.revoke("west/one")
+    run_volary("consortium add admin.toml west/one.csr")
+    member = consortium.roster.members["west/one"]
+    for _ in range(2):
+        consortium.restore_backup()
+        assert consortium.roster.members.get("west/one") == member
+    consortium.revoke("west/one")
+    consortium.restore_backup()
+    assert "west/one" not in consortium.roster.members

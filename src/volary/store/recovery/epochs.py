@@ -106,14 +106,14 @@ class RosterTree:
                 item for item in parent.members.values() if item.role is not Role.REPLICA or not roster.is_epoch_start
             ]
             inherited = last_revocations.get(parent_name or "", {})
-            readmitted_keys = self._list_readmitted_keys(roster)
+            inherited_keys = revoked_keys.get(parent_name or "", set())
+            readmitted_keys = self._list_readmitted_keys(roster, inherited_keys)
             removed_keys = self._list_keys(previous) - self._list_keys(roster.members.values()) - readmitted_keys
             added = {
                 key: _Revocation(key, inherited[key].generation + 1 if key in inherited else 0, name)
                 for key in removed_keys
             }
             self._revocations.update(added.values())
-            inherited_keys = revoked_keys.get(parent_name or "", set())
             readmissions += [(inherited[key], roster) for key in inherited_keys & readmitted_keys]
             last_revocations[name] = inherited | added if added else inherited
             revoked_keys[name] = (inherited_keys | removed_keys) - readmitted_keys
@@ -146,11 +146,15 @@ class RosterTree:
         fingerprints = {fingerprint for member in members for fingerprint in member.fingerprints}
         return fingerprints | {f"member {self._origins[fingerprint]}" for fingerprint in fingerprints}
 
-    def _list_readmitted_keys(self, roster: Roster) -> set[str]:
-        """A renewed certificate does not undo its member's revocation: a restore may not have known its origin."""
+    def _list_readmitted_keys(self, roster: Roster, revoked_keys: set[str]) -> set[str]:
+        """A renewed certificate undoes its member's revocation only if it is in `revoked_keys`, those of its branch.
+
+        Otherwise a restore may have listed it without knowing its origin.
+        """
         fingerprints = {item for member in roster.members.values() for item in member.fingerprints}
         replica_keys = self._list_keys(roster.select_members(Role.REPLICA).values())
-        return fingerprints | {f"member {item}" for item in fingerprints} | replica_keys
+        origins = fingerprints | {self._origins[item] for item in fingerprints & revoked_keys}
+        return fingerprints | {f"member {item}" for item in origins} | replica_keys
 
     def is_revoked(self, fingerprint: str) -> bool:
         """Return whether any branch has revoked the certificate, or its member."""
