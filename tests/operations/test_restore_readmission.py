@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.operations.test_restore_rosters import SECOND_ID, consortium  # noqa: F401
+from tests.operations.test_restore_rosters import SECOND_ID, TRAINER_ID, consortium  # noqa: F401
+from tests.support.cluster import OBSERVER_ID
+from volary.identity.roster import add_members
 
 pytestmark = pytest.mark.integration
 
@@ -37,3 +39,14 @@ def test_renewed_member_that_was_added_again_is_restored(consortium, run_volary)
     consortium.revoke("west/one")
     consortium.restore_backup()
     assert "west/one" not in consortium.roster.members
+
+
+def test_lost_revocation_is_applied_or_printed_after_another_admins_readmission(consortium, run_volary):  # noqa: F811
+    member = consortium.roster.members[TRAINER_ID]
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    consortium.restore_backup()
+    consortium.revoke(TRAINER_ID)
+    consortium.change_roster(lambda roster: add_members(roster, {TRAINER_ID: member}))
+    assert f"revoke {TRAINER_ID}" in run_volary("store restore merge second.toml")
+    consortium.revoke(OBSERVER_ID, SECOND_ID)
+    assert "lacks none" in run_volary("store restore merge second.toml")

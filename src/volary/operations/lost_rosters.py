@@ -22,7 +22,7 @@ class LostChanges:
     replica_steps: list[str]
     """Lost revocations of replicas."""
     setting_steps: list[str]
-    """Lost settings that conflict with later ones."""
+    """Lost settings that conflict with later ones, and lost revocations of members that were added again."""
     unsaved_rosters: list[Signed]
     lost_rosters: list[Signed]
 
@@ -62,6 +62,10 @@ async def find_lost_changes(client: StoreClient, log: AdminLog, other_logs: Sequ
     ]
     merged, conflicts = tree.merge_branches(name, unmerged.keys() - saved.keys())
     setting_steps = [f"set {conflict}, if it is still needed" for conflict in conflicts]
+    setting_steps += [
+        f"revoke {member_id}, which was added again after the restore, if it is still needed"
+        for member_id in tree.list_overridden_member_ids(name, {*saved, *map(compute_roster_hash, others)})
+    ]
     # The roster of an epoch that never started stays, since the next epoch must have a higher number.
     lost_names = [other for other in tree.list_diverged_names(name) if not tree.rosters[other].is_epoch_start]
     if not (replica_steps or setting_steps):

@@ -85,6 +85,8 @@ class RosterTree:
         """By fingerprint: that of the certificate with which its member was added."""
         self._revocations: set[_Revocation] = set()
         """Those that no readmission has undone."""
+        self._overridden_revocations: set[_Revocation] = set()
+        """Those that a later epoch has undone, although its admin may not have known them."""
         readmissions: list[tuple[_Revocation, Roster]] = []
         # By roster hash, then by key: the last revocation in that roster's branch.
         last_revocations: dict[str, dict[str, _Revocation]] = {}
@@ -128,11 +130,22 @@ class RosterTree:
         """It is undone in every branch that inherited it. So are its counterparts in the branches of earlier epochs."""
         self._revocations.discard(revocation)
         if not readmitting_roster.is_epoch_start:
-            self._revocations.difference_update(
+            counterparts = self._revocations.intersection(
                 revocation._replace(roster_name=name)
                 for name, roster in self.rosters.items()
                 if roster.epoch_number < readmitting_roster.epoch_number
             )
+            self._revocations -= counterparts
+            # The revocations of an epoch's first roster are copies of those that `sign` was given.
+            if not self.rosters[revocation.roster_name].is_epoch_start:
+                self._overridden_revocations |= counterparts
+
+    def list_overridden_member_ids(self, name: str, revoking_names: Collection[str]) -> list[str]:
+        """Return the members of `name` whose revocation in a diverged one of `revoking_names` a later epoch undid."""
+        names = {item for item in self.list_diverged_names(name) if not self.rosters[item].is_epoch_start}
+        names.intersection_update(revoking_names)
+        keys = {item.key for item in self._overridden_revocations if item.roster_name in names}
+        return [key for key, member in self.rosters[name].members.items() if keys & self._list_keys([member])]
 
     def _find_parent(self, roster: Roster) -> str | None:
         if roster.parent is None or self.rosters.get(roster.parent, roster).number < roster.number:
