@@ -82,3 +82,6 @@ Two runs with a false signer were incomplete and were repeated. In one, the patc
 
 `test_promises_hold_under_faults` passed 20 of 20 times, three at once on 11 cores of a busy machine. `faults.toml` passed on the fresh seed 52811, with 37,449 merged updates and a longest gap of 14.5 s.
 An independent tester (a model) with its own checker found no violation in 103 faults and 516 acknowledgements with storage nodes. That was before the last fixes, which its reading of the code led to.
+
+A rolling upgrade from 0.8.0 with the benchmark's defaults kept its data, verified versions 1 to 1,581, and had at most 4.0 s between seals. It exited with 1, since the AUPRC fell steadily from 0.438 to 0.395.
+The fall began while every replica and trainer still ran 0.8.0, so it is probably the decline without attackers. No control was run. With phases of 16 s the benchmark passed.

@@ -189,7 +189,7 @@ async def test_unlisted_certificates_halt_only_with_a_majority_and_the_own_later
 
 
 async def test_seal_of_a_release_that_no_longer_runs_is_finished(tmp_path, monkeypatch):
-    monkeypatch.setattr("volary.store.commit.committer.RULE_VERSION", RULE_VERSION + 1)
+    monkeypatch.setattr("volary.store.commit.committer.require_rule_version", lambda *_: RULE_VERSION + 1)
     monkeypatch.setattr("volary.store.commit.scheduler.FOREIGN_RULE_TIMEOUT", 0.2)
     async with Cluster(tmp_path) as cluster:
         head = await cluster.commit_versions(1)
