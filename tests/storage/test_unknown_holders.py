@@ -223,6 +223,8 @@ async def test_three_nodes_that_only_this_replica_cannot_reach_count_as_running(
         async def fail_call(*_):
             raise UnavailableError(f"no route for {INVENTORY_PATH}")
 
+        # The peers' last heartbeats may be from before the nodes started.
+        await wait_until(lambda: not any(item.unreachable_storage_ids for item in replica.list_replica_health()))
         replica.storage.calls.call_node = fail_call
         await wait_until(lambda: not replica.storage.reachable_ids)
         with pytest.raises(RefusalError, match="at most two"):
