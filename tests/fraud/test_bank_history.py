@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from sklearn.metrics import average_precision_score
 
 from tests.fraud.test_scoring import run_command
 from volary import InputError, Scorer
@@ -36,6 +35,13 @@ private_key = "trainer.key"
 path = "data"
 time_column = "time"
 """
+
+
+def compute_average_precision(labels, scores):
+    """The mean, over the frauds, of the precision at that fraud's score."""
+    thresholds = np.sort(scores[labels])
+    flagged_counts = len(scores) - np.searchsorted(np.sort(scores), thresholds)
+    return np.mean((len(thresholds) - np.searchsorted(thresholds, thresholds)) / flagged_counts)
 
 
 def generate_columns(seed, day, record_count=DAILY_RECORD_COUNT):
@@ -118,7 +124,7 @@ def test_figures_after_months_of_daily_files_hold_for_later_records(tmp_path):
         for path in (calibrated_path, tmp_path / "adapted"):
             scorer, auprc = Scorer(path), report["models"][str(path)]["auprc"]
             scores = scorer.score_dataset(later)
-            assert auprc["low"] < average_precision_score(later.labels, scores) < auprc["high"]
+            assert auprc["low"] < compute_average_precision(later.labels, scores) < auprc["high"]
             assert scorer.calibration.compute_probabilities(scores).mean() == pytest.approx(0.04, rel=0.2)
 
 
