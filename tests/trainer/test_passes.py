@@ -37,11 +37,11 @@ def test_exception_waits_for_the_other_parts(runner):
             has_raised.set()
             raise KeyError
         has_raised.wait()
-        part.fill(1)
+        values[part] = 1
 
     values, has_raised, caller = np.zeros(SIZE), threading.Event(), threading.current_thread()
     with pytest.raises(KeyError):
-        runner.map_parts(fill_part, values)
+        runner.map_parts(fill_part, SIZE)
     assert values[SIZE // passes.MAX_THREAD_COUNT + 1 :].all()
 
 

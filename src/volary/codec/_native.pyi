@@ -49,7 +49,41 @@ def retain_largest(indices: _Indices, values: _Floats, limit: int, /) -> int:
 
 def count_magnitudes(values: _Floats, histogram: _Indices, /) -> None: ...
 def update_residual(residual: _Floats, parameters: _Floats, base: _Floats, decay: float, /) -> None: ...
-def transfer_entries(indices: _Indices, values: _Floats, source: _Floats, target: _Floats, /) -> None: ...
+def compute_checksum(values: _Floats, first_index: int, /) -> int:
+    """Return 64 bits. Those of a tensor's parts add up, modulo 2**64."""
+
+def add_parameters(offsets: _Floats, parameters: _Floats, /) -> None:
+    """Add `parameters` to `offsets`. A sum that is not finite becomes 0."""
+
+def subtract_parameters(offsets: _Floats, parameters: _Floats, first_index: int, decay: float, /) -> int:
+    """Set `offsets` to decay * offsets - parameters, and return the checksum of `parameters`."""
+
+def find_changes(
+    offsets: _Floats, parameters: _Floats, model: _Floats, first_index: int, indices: _Indices, values: _Floats, /
+) -> tuple[int, int] | None:
+    """Write the entries of offsets + parameters that are not 0, or where `parameters` has other bits than `model`.
+
+    The rows of `values` receive that sum, `parameters` and `model`.
+    Return their count and the checksum of `model`, or None if they may not fit, with a margin of 1,024 entries.
+    """
+
+def transfer_entries(
+    offsets: _Floats, parameters: _Floats, indices: _Indices, values: _Floats, factor: float, /
+) -> int:
+    """Add factor * values to `parameters`, subtract each rounded change from `offsets`, and return the checksum's."""
+
+def rebase_parameters(
+    offsets: _Floats,
+    parameters: _Floats,
+    base: _Floats,
+    model: _Floats,
+    indices: _Indices,
+    values: _Floats,
+    factor: float,
+    /,
+) -> int:
+    """Move `parameters` from `base` onto model + factor * values, keep offsets + parameters; return the checksum."""
+
 def encode_body(
     block_offsets: _Indices, indices: _Indices, values: _Floats, min_width: int, range_width: int, /
 ) -> bytes:

@@ -85,6 +85,15 @@ def encode_with_feedback(
     return payload
 
 
+def encode_entries_with_feedback(layout: Layout, residual: Selection, density: float = DEFAULT_DENSITY) -> bytes:
+    """Like `encode_with_feedback`, for a vector that is 0 outside of `residual`. `layout` has no state tensor."""
+    positions, values = select_largest([Segment(residual.values)], get_max_entry_count(layout, density))
+    payload = _encode_update_entries(layout, Selection(residual.indices[positions], values), density)
+    sent_indices, sent_values = decode_sparse(layout, payload)
+    residual.values[residual.indices.searchsorted(sent_indices)] -= sent_values
+    return payload
+
+
 def encode_delta(layout: Layout, values: ArrayLike, byte_budget: int) -> bytes:
     """Encode as many of the largest `values` as fit in `byte_budget`; if all fit, with more bits for each.
 
@@ -161,11 +170,6 @@ def apply_delta(layout: Layout, model: FloatArray, delta: Buffer) -> None:
     _native.add_payload(layout.block_offsets, delta, model, 1.0)
 
 
-def transfer_entries(indices: NDArray[np.uint32], values: FloatArray, source: FloatArray, target: FloatArray) -> None:
-    """Add `values` to `target` at the flat `indices`, and subtract each rounded change from `source`."""
-    _native.transfer_entries(indices, values, source, target)
-
-
 def _verify_delta(layout: Layout, data: Buffer) -> int:
     try:
         return count_entries(layout, data) if len(data) else 0
@@ -213,12 +217,16 @@ def _split_segments(
 
 
 def _encode_segments(layout: Layout, segments: list[Segment], density: float) -> bytes:
+    selection = select_update_entries(layout, segments, get_max_entry_count(layout, density))
+    return _encode_update_entries(layout, selection, density)
+
+
+def _encode_update_entries(layout: Layout, selection: Selection, density: float) -> bytes:
     limit = get_max_entry_count(layout, density)
     if limit == layout.size:
         precision = _DENSE_PRECISION
     else:
         precision = _WIDE_PRECISION if limit == MIN_ENTRY_LIMIT else _NARROW_PRECISION
-    selection = select_update_entries(layout, segments, limit)
     payload = _encode_selection(layout, selection, precision)
     return _shrink_payload(layout, selection, precision, payload, get_max_payload_size(layout, density))
 

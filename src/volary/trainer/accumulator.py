@@ -8,30 +8,24 @@ An exception may end any method between two tensors. The work of each tensor is 
 """
 
 import contextlib
-import functools
-import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
+from volary.codec import _native
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.selection import STATE_ENTRY_SHARE
-from volary.codec.sparse import (
-    DEFAULT_DENSITY,
-    apply_delta,
-    count_entries,
-    encode_with_feedback,
-    get_max_entry_count,
-    transfer_entries,
-)
+from volary.codec.sparse import DEFAULT_DENSITY, apply_delta, count_entries, encode_with_feedback, get_max_entry_count
 from volary.protocol.errors import InputError
-from volary.trainer.decoded_deltas import SparseChange, split_delta
+from volary.trainer.decoded_deltas import split_delta
 from volary.trainer.parameters import ParameterAdapter
-from volary.trainer.passes import PassRunner
+from volary.trainer.passes import PassRunner, add_checksums
+from volary.trainer.sparse_work import RowTracker, SparseWork, find_sparse_work
 from volary.trainer.state_tensors import StateTensors, limit_state_entries
 
 RESIDUAL_DECAY = 0.9
@@ -40,6 +34,17 @@ MAX_BASE_COPY_SIZE = 8_000_000
 
 A larger model has the copy only if its tensors may round, since its base then cannot be recomputed from the deltas."""
 _CACHE_LINE_LENGTH = 16
+
+
+class _ScaledChange(NamedTuple):
+    """Flat indices within one tensor, and the values to add after multiplying them by `factor`."""
+
+    indices: NDArray[np.uint32]
+    values: FloatArray
+    factor: float
+
+
+_NO_CHANGE = _ScaledChange(np.empty(0, np.uint32), np.empty(0, np.float32), 0.0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +84,7 @@ class WorkAccumulator:
         self._passes = PassRunner(is_parallel=layout.size > MAX_BASE_COPY_SIZE)
         needs_base = layout.size <= MAX_BASE_COPY_SIZE or not all(map(self._parameters.is_exact, self._tensors))
         self._base = layout.split(np.zeros(layout.size, np.float32)) if needs_base else None
+        self._rows = RowTracker(parameters, () if needs_base else self._tensors)
         self._untrained_hashes: dict[str, int] | None = {}
         """Of each trained tensor as it was loaded, smallest tensor first. None once work was detected."""
         self._has_state_work = False
@@ -112,7 +118,7 @@ class WorkAccumulator:
         """Like `has_work`, without the state tensors. It stops at the smallest changed tensor."""
         if self._untrained_hashes is not None:
             self._parameters.check_layout(self._layout)
-            if any(self._hash_tensor(name) != digest for name, digest in self._untrained_hashes.items()):
+            if any(self._has_changed(name, digest) for name, digest in self._untrained_hashes.items()):
                 self._untrained_hashes = None
         return self._untrained_hashes is None
 
@@ -123,19 +129,54 @@ class WorkAccumulator:
         if not self.is_loaded or (self._base is None and deltas is None):
             return False
         self._parameters.check_layout(self._layout)
-        had_work, self.is_loaded = self.has_work() and self._has_trained_work(), False
+        self.has_work()
+        self.is_loaded, hashes = False, self._untrained_hashes or {}
         with np.errstate(all="ignore"):
             self._state.rebase_values(model_tensors := self._layout.split(model))
             if self._base is not None:
                 for name, offsets in self._split_changes([lookahead]).items():
-                    self._rebase_tensor(name, self._base[name], model_tensors[name], offsets)
+                    hashes[name] = self._rebase_tensor(name, self._base[name], model_tensors[name], offsets)
             else:
                 for name, changes in self._split_changes(self._list_changes(deltas or (), lookahead)).items():
-                    self._add_changes(name, changes)
-        self.lookahead = lookahead
-        self._untrained_hashes = None if had_work else self._hash_parameters()
-        self.is_loaded = True
+                    hashes[name] = self._add_changes(name, changes, hashes.get(name, 0))
+        self.lookahead, self.is_loaded = lookahead, True
         return True
+
+    def find_sparse_work(self, model: FloatArray, deltas: Sequence[bytes] | None) -> SparseWork | None:
+        """Read what `collect_work` would yield, and change no value. None: `collect_work` is needed or is faster.
+
+        `deltas` lead from the last load or rebase to `model`.
+        """
+        if self._base is not None or self._state.names or not self.is_loaded or not self._has_trained_work():
+            return None
+        self._parameters.check_layout(self._layout)
+        if deltas is None:
+            self._rows.mark_all_rows()
+        elif self._rows.is_written:
+            for delta in deltas:
+                for name, (indices, _) in split_delta(self._layout, delta).items():
+                    self._rows.mark_entries(name, indices)
+        return find_sparse_work(self._layout, self._values, self._parameters, model, self._rows, self._passes)
+
+    def keep_remainder(self, work: SparseWork) -> None:
+        """Make what the encoder has left of `work` the residual, and the parameters the base."""
+        self._values[work.entries.indices] = work.entries.values - work.parameter_values
+        self.has_work_in_residual = False
+
+    def load_sparse_model(self, work: SparseWork, decay: float) -> None:
+        """After `keep_remainder`, end as `collect_work` does. Nothing else has changed since `find_sparse_work`."""
+        self.is_loaded = False
+        work.copy_remainder()
+        for name, tensor in work.tensors.items():
+            current, indices = self._parameters.read_tensor(name), tensor.indices.astype(np.intp)
+            del self._is_subtracted[name]
+            current.reshape(-1)[indices] = tensor.model_values
+            self._parameters.write_tensor(name, current)
+            self._tensors[name].reshape(-1)[indices] = tensor.work * np.float32(decay) - tensor.model_values
+            self._is_subtracted[name] = True
+            self._rows.record_load(name, tensor.indices[tensor.work != 0])
+        self._untrained_hashes = {name: work.tensors[name].model_checksum for name in self._names_by_size}
+        self.lookahead, self.is_loaded = NO_LOOKAHEAD, True
 
     @contextlib.contextmanager
     def collect_work(self, model: FloatArray | None, decay: float = 1.0) -> Iterator[FloatArray]:
@@ -185,7 +226,7 @@ class WorkAccumulator:
             self.discard_work()
             return True
         self._parameters.check_layout(self._layout)
-        changes: dict[str, list[SparseChange]] = {}
+        changes: dict[str, list[_ScaledChange]] = {}
         if self._base is not None:
             base = self._base
         elif not self.has_work():
@@ -205,6 +246,7 @@ class WorkAccumulator:
 
     def restore_payload(self, payload: bytes) -> None:
         """Add an update that was not merged to the residual."""
+        self._rows.mark_all_rows()
         apply_delta(self._layout, self._values, payload)
         self.has_work_in_residual |= count_entries(self._layout, payload) > 0
 
@@ -217,7 +259,8 @@ class WorkAccumulator:
         self._passes.close()
 
     def _check_finite(self, name: str, tensor: FloatArray) -> None:
-        if not all(self._passes.map_parts(_is_finite, tensor)):
+        flat = np.ravel(tensor)
+        if not all(self._passes.map_parts(lambda part: is_finite(flat[part]), flat.size)):
             raise InputError(
                 f"tensor {name!r} has {np.count_nonzero(~np.isfinite(tensor))} NaN or infinite values, so local "
                 "training has diverged; nothing was submitted, and synchronize(discard_work=True) restores the global "
@@ -239,34 +282,35 @@ class WorkAccumulator:
                 self._is_subtracted[name] = False
             elif self._is_subtracted[name]:
                 self._add_tensor(name, self._parameters.read_tensor(name))
-            if not all(self._passes.map_parts(_is_finite, tensor)):
-                # A rebase saw a value that the caller has since repaired, or release 0.6.0 saved it.
+            elif not is_finite(tensor):  # Release 0.6.0 may have saved such a value.
                 tensor[~np.isfinite(tensor)] = 0
 
     def _add_tensor(self, name: str, current: FloatArray) -> None:
+        """A sum that is not finite becomes 0: a rebase saw a value that the caller has since repaired."""
+        offsets, flat = self._tensors[name].reshape(-1), np.ravel(current)
         del self._is_subtracted[name]
-        self._passes.map_parts(operator.iadd, self._tensors[name], current)
+        self._passes.map_parts(lambda part: _native.add_parameters(offsets[part], flat[part]), flat.size)
         self._is_subtracted[name] = False
 
-    def _subtract_tensor(self, name: str) -> FloatArray:
-        """Make the current values of the tensor its base, and return them."""
-        loaded = self._parameters.read_tensor(name)
+    def _subtract_tensor(self, name: str, loaded: FloatArray, decay: float = 1.0) -> int:
+        """Make `loaded`, the current values of the tensor, its base, and return their checksum."""
+        offsets, flat = self._tensors[name].reshape(-1), np.ravel(loaded)
         del self._is_subtracted[name]
-        self._passes.map_parts(operator.isub, self._tensors[name], loaded)
+        checksums = self._passes.map_parts(
+            lambda part: _native.subtract_parameters(offsets[part], flat[part], part.start, decay), flat.size
+        )
         self._is_subtracted[name] = True
-        return loaded
+        return add_checksums(checksums)
 
     def _load_model(self, model: FloatArray | None, decay: float, was_loaded: bool = False) -> None:
         model_tensors, hashes = {} if model is None else self._layout.split(model), {}
-        for name, tensor in self._tensors.items():
+        for name in self._tensors:
             if model is not None:
                 self._parameters.write_tensor(name, model_tensors[name])
-            if decay != 1:
-                self._passes.map_parts(lambda part: np.multiply(part, np.float32(decay), out=part), tensor)
-            loaded = self._subtract_tensor(name)
+            hashes[name] = self._subtract_tensor(name, loaded := self._parameters.read_tensor(name), decay)
+            self._rows.record_load(name)
             if self._base is not None:
                 self._base[name][...] = loaded
-            hashes[name] = self._passes.compute_checksum(loaded)  # They may still be in the processor's cache.
         if model is not None:
             self._state.load_values(model_tensors)
             self.lookahead = NO_LOOKAHEAD
@@ -274,17 +318,27 @@ class WorkAccumulator:
         self.is_loaded = was_loaded or model is not None
 
     def _rebase_tensor(
-        self, name: str, base: FloatArray, model_tensor: FloatArray, offsets: Sequence[SparseChange]
-    ) -> None:
+        self, name: str, base: FloatArray, model_tensor: FloatArray, offsets: Sequence[_ScaledChange]
+    ) -> int:
+        """`offsets` has at most one element. Return the checksum of the tensor."""
         current = self._parameters.read_tensor(name)
+        if self._parameters.is_writable_view(name, current):
+            del self._is_subtracted[name]
+            lookahead = offsets[0] if offsets else _NO_CHANGE
+            checksum = _native.rebase_parameters(self._tensors[name], current, base, model_tensor, *lookahead)
+            self._is_subtracted[name] = True
+            self._parameters.write_tensor(name, current)
+            return checksum
         work = current - base
         self._add_tensor(name, current)
         np.add(model_tensor, work, out=base)
         _add_entries(base, offsets)
         self._parameters.write_tensor(name, base)
-        np.subtract(self._subtract_tensor(name), work, out=base)
-        if not _is_finite(base):
+        checksum = self._subtract_tensor(name, loaded := self._parameters.read_tensor(name))
+        np.subtract(loaded, work, out=base)
+        if not is_finite(base):
             np.copyto(base, model_tensor, where=~np.isfinite(base))
+        return checksum
 
     def _list_changes(self, deltas: Sequence[bytes], lookahead: ScaledDelta) -> list[ScaledDelta]:
         """Return the changes that apply `deltas` and replace the current lookahead. Each delta occurs once."""
@@ -293,43 +347,51 @@ class WorkAccumulator:
         factors[lookahead.delta] += lookahead.factor
         return [ScaledDelta(delta, factor) for delta, factor in factors.items() if factor]
 
-    def _split_changes(self, deltas: Sequence[ScaledDelta]) -> dict[str, list[SparseChange]]:
+    def _split_changes(self, deltas: Sequence[ScaledDelta]) -> dict[str, list[_ScaledChange]]:
         """Decode `deltas` by trained tensor."""
-        changes: dict[str, list[SparseChange]] = {name: [] for name in self._tensors}
+        changes: dict[str, list[_ScaledChange]] = {name: [] for name in self._tensors}
         for delta, factor in deltas:
             for name, (indices, values) in split_delta(self._layout, delta).items():
-                changes[name].append((indices, values * np.float32(factor)))
+                changes[name].append(_ScaledChange(indices, values, factor))
         return changes
 
-    def _add_changes(self, name: str, changes: Sequence[SparseChange]) -> None:
+    def _add_changes(self, name: str, changes: Sequence[_ScaledChange], checksum: int) -> int:
+        """Return the tensor's checksum, if `checksum` was its previous one."""
         if not changes:
-            return
+            return checksum
+        for change in changes:
+            self._rows.mark_entries(name, change.indices)
         current = self._parameters.read_tensor(name)
-        if current.flags.c_contiguous and current.flags.writeable and self._parameters.is_exact(name):
-            del self._is_subtracted[name]
-            transfer = functools.partial(transfer_entries, source=self._tensors[name], target=current)
-            for change in changes:
-                self._passes.map_parts(transfer, *change, element_cost=_CACHE_LINE_LENGTH)
-            self._is_subtracted[name] = True
-            self._parameters.write_tensor(name, current)
-        else:
+        if not self._parameters.is_writable_view(name, current):
             self._add_tensor(name, current)
             _add_entries(changed := current.copy(), changes)
             self._parameters.write_tensor(name, changed)
-            self._subtract_tensor(name)
+            return self._subtract_tensor(name, self._parameters.read_tensor(name))
+        del self._is_subtracted[name]
+        checksum_changes = [self._transfer_entries(self._tensors[name], current, *change) for change in changes]
+        self._is_subtracted[name] = True
+        self._parameters.write_tensor(name, current)
+        return add_checksums([checksum, *checksum_changes])
 
-    def _hash_parameters(self) -> dict[str, int]:
-        return {name: self._hash_tensor(name) for name in self._names_by_size}
+    def _transfer_entries(
+        self, offsets: FloatArray, current: FloatArray, indices: NDArray[np.uint32], values: FloatArray, factor: float
+    ) -> int:
+        def transfer_part(part: slice) -> int:
+            return _native.transfer_entries(offsets, current, indices[part], values[part], factor)
 
-    def _hash_tensor(self, name: str) -> int:
-        return self._passes.compute_checksum(self._parameters.read_tensor(name))
+        return add_checksums(self._passes.map_parts(transfer_part, len(indices), _CACHE_LINE_LENGTH))
+
+    def _has_changed(self, name: str, checksum: int) -> bool:
+        if name in self._rows.is_written:
+            return bool(self._rows.is_written[name].any())
+        return self._passes.compute_checksum(self._parameters.read_tensor(name)) != checksum
 
 
-def _add_entries(tensor: FloatArray, changes: Sequence[SparseChange]) -> None:
-    for indices, values in changes:
-        tensor.put(indices, tensor.take(indices) + values)
+def _add_entries(tensor: FloatArray, changes: Sequence[_ScaledChange]) -> None:
+    for indices, values, factor in changes:
+        tensor.put(indices, tensor.take(indices) + values * np.float32(factor))
 
 
-def _is_finite(tensor: FloatArray) -> bool:
+def is_finite(tensor: FloatArray) -> bool:
     with np.errstate(all="ignore"):
         return bool(np.isfinite(np.vdot(tensor, tensor)) or np.isfinite(tensor).all())

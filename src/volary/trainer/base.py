@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 
 from volary.client.download import NO_LOOKAHEAD, Position, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
+from volary.codec.sparse import encode_entries_with_feedback
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.messages import Outcome
 from volary.protocol.monitoring import DiscardReason
@@ -17,6 +18,7 @@ from volary.trainer.decoded_deltas import release_deltas
 from volary.trainer.jump_check import JumpCheck
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.signals import defer_signals
+from volary.trainer.sparse_work import SparseWork
 from volary.trainer.work_state import Discard, StoreStatus, WorkState
 
 logger = logging.getLogger(__name__)
@@ -337,26 +339,51 @@ class BaseTrainer:
         self._model.recent_deltas = [] if self._accumulator.needs_deltas else None
 
     def _submit_work(self, status: StoreStatus, rebased_version: int) -> str:
-        """Call it with the model's lock. After an exception the work is either in the outbox or in the residual."""
-        model, limits = self._model, (self._state.oldest_version, status.head_version, status.max_staleness)
+        """Call it with the model's lock. After an exception the work is either in the outbox or still unsent."""
+        model, base_version = self._model, self._state.oldest_version
         self._state = self._state.record_update(status)
         version = model.position.version if model.position else -1
         values_to_load = model.values if version >= rebased_version else None
         with self._write_parameters():
-            with self._accumulator.collect_work(values_to_load, RESIDUAL_DECAY) as values:
-                self._filter_update(values)
-                draft = UpdateDraft(model.layout, values, model.values, *limits, status.density)
-                payload, base_version = (self._encoder or encode_draft)(draft)
-                try:
-                    update_id = self._connection.queue_update(base_version, rebased_version, payload)
-                except BaseException:
-                    if not self.has_pending_update and self._encoder is None:
-                        self._accumulator.restore_payload(payload)
-                    self._record_remainder(values, 1.0)
-                    raise
-                self._record_remainder(values, RESIDUAL_DECAY)
+            may_be_sparse = values_to_load is not None and self._encoder is None and not self._parameters.has_filter
+            if may_be_sparse and (work := self._accumulator.find_sparse_work(model.values, model.recent_deltas)):
+                update_id = self._submit_sparse_work(work, status, base_version, rebased_version)
+            else:
+                update_id = self._submit_dense_work(values_to_load, status, base_version, rebased_version)
             if values_to_load is not None:
                 self._record_version(version)
+        return update_id
+
+    def _submit_sparse_work(
+        self, work: SparseWork, status: StoreStatus, base_version: int, rebased_version: int
+    ) -> str:
+        payload = encode_entries_with_feedback(self._model.layout, work.entries, status.density)
+        try:
+            update_id = self._connection.queue_update(base_version, rebased_version, payload)
+        except BaseException:
+            if self.has_pending_update:
+                self._accumulator.keep_remainder(work)
+            raise
+        self._accumulator.keep_remainder(work)
+        self._accumulator.load_sparse_model(work, RESIDUAL_DECAY)
+        return update_id
+
+    def _submit_dense_work(
+        self, values_to_load: FloatArray | None, status: StoreStatus, base_version: int, rebased_version: int
+    ) -> str:
+        model, limits = self._model, (base_version, status.head_version, status.max_staleness)
+        with self._accumulator.collect_work(values_to_load, RESIDUAL_DECAY) as values:
+            self._filter_update(values)
+            draft = UpdateDraft(model.layout, values, model.values, *limits, status.density)
+            payload, base_version = (self._encoder or encode_draft)(draft)
+            try:
+                update_id = self._connection.queue_update(base_version, rebased_version, payload)
+            except BaseException:
+                if not self.has_pending_update and self._encoder is None:
+                    self._accumulator.restore_payload(payload)
+                self._record_remainder(values, 1.0)
+                raise
+            self._record_remainder(values, RESIDUAL_DECAY)
         return update_id
 
     def _filter_update(self, values: FloatArray) -> None:

@@ -57,6 +57,19 @@ class ParameterAdapter(ABC):
         tensor = self.read_tensor(name)
         return not tensor.size or np.may_share_memory(tensor, self.read_tensor(name))
 
+    def is_writable_view(self, name: str, tensor: FloatArray) -> bool:
+        """Return whether a kernel may change `tensor`, the result of `read_tensor`, before `write_tensor`."""
+        return tensor.flags.c_contiguous and tensor.flags.writeable and self.is_exact(name)
+
+    def get_written_rows(self, name: str) -> NDArray[np.bool_] | None:
+        """Return a mask in which training marks each row of a matrix that it writes, or None. The SDK clears it."""
+        return None
+
+    @property
+    def has_filter(self) -> bool:
+        """Whether `filter_update` may change an update."""
+        return type(self).filter_update is not ParameterAdapter.filter_update
+
     @property
     def has_fast_entries(self) -> bool:
         """Whether `read_entries` is fast enough for every `synchronize`. If not, it runs only when work is moved."""

@@ -42,6 +42,14 @@ INLINE bool is_block_layout(Py_buffer buffer) {
 
 INLINE size_t get_model_size(Py_buffer offsets) { return ((uint32_t *)offsets.buf)[LENGTH(offsets, uint32_t) - 1]; }
 
+/* accumulator_binding.c */
+PyObject *call_compute_checksum(PyObject *module, PyObject *arguments);
+PyObject *call_add_parameters(PyObject *module, PyObject *arguments);
+PyObject *call_subtract_parameters(PyObject *module, PyObject *arguments);
+PyObject *call_find_changes(PyObject *module, PyObject *arguments);
+PyObject *call_transfer_entries(PyObject *module, PyObject *arguments);
+PyObject *call_rebase_parameters(PyObject *module, PyObject *arguments);
+
 /* batch_binding.c */
 PyObject *call_index_updates(PyObject *module, PyObject *arguments);
 PyObject *call_decode_updates(PyObject *module, PyObject *arguments);

@@ -94,6 +94,14 @@ typedef struct {
     uint32_t threshold;
 } Selection;
 
+/* The sparse vector `values` times `factor`. */
+typedef struct {
+    const uint32_t *indices;
+    const float *values;
+    size_t count;
+    float factor;
+} ScaledEntries;
+
 /* The vector decay * residual + (parameters - base), or just `residual` times `decay` if `parameters` is NULL. */
 typedef struct {
     float *residual;
@@ -149,8 +157,17 @@ Status select_entries(Selection *selection, Source source, uint32_t first_index)
 void retain_largest(Selection *selection);
 void count_magnitudes(const float *values, size_t count, uint32_t *histogram);
 void update_residual(Source source);
-Status transfer_entries(const uint32_t *indices, const float *values, size_t count, float *source, float *target,
-                        size_t size);
+
+/* accumulator.c */
+uint64_t compute_checksum(const float *values, uint32_t count, uint32_t first_index);
+void add_parameters(float *offsets, const float *parameters, size_t count);
+uint64_t subtract_parameters(float *offsets, const float *parameters, uint32_t count, uint32_t first_index, float decay);
+Status find_changes(const float *offsets, const float *parameters, const float *model, uint32_t count,
+                    uint32_t first_index, Selection *changes, uint64_t *model_checksum);
+Status transfer_entries(ScaledEntries entries, float *offsets, float *parameters, size_t size,
+                        uint64_t *checksum_change);
+uint64_t rebase_parameters(float *offsets, float *parameters, float *base, const float *model, uint32_t count,
+                           ScaledEntries lookahead);
 
 /* encode.c */
 size_t get_max_body_size(size_t entry_count, size_t block_count);

@@ -117,22 +117,6 @@ static PyObject *call_update_residual(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *call_transfer_entries(PyObject *module, PyObject *arguments) {
-    BUFFER(indices);
-    BUFFER(values);
-    BUFFER(source);
-    BUFFER(target);
-    if (!PyArg_ParseTuple(arguments, "y*y*w*w*", &indices, &values, &source, &target)) return NULL;
-    REQUIRE(indices.len == values.len && source.len == target.len);
-    Status status;
-    Py_BEGIN_ALLOW_THREADS
-    status =
-        transfer_entries(indices.buf, values.buf, LENGTH(values, float), source.buf, target.buf, LENGTH(target, float));
-    Py_END_ALLOW_THREADS
-    REQUIRE(status == STATUS_OK);
-    Py_RETURN_NONE;
-}
-
 static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
     BUFFER(offsets);
     BUFFER(indices);
@@ -170,7 +154,12 @@ static PyMethodDef methods[] = {
     {"retain_largest", call_retain_largest, METH_VARARGS, NULL},
     {"count_magnitudes", call_count_magnitudes, METH_VARARGS, NULL},
     {"update_residual", call_update_residual, METH_VARARGS, NULL},
+    {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},
+    {"add_parameters", call_add_parameters, METH_VARARGS, NULL},
+    {"subtract_parameters", call_subtract_parameters, METH_VARARGS, NULL},
+    {"find_changes", call_find_changes, METH_VARARGS, NULL},
     {"transfer_entries", call_transfer_entries, METH_VARARGS, NULL},
+    {"rebase_parameters", call_rebase_parameters, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
     {"index_updates", call_index_updates, METH_VARARGS, NULL},
     {"decode_updates", call_decode_updates, METH_VARARGS, NULL},

@@ -93,16 +93,3 @@ DISPATCHED void update_residual(Source source) {
         source.residual[i] = to_float(get_magnitude(value) < MIN_MAGNITUDE ? 0 : to_bits(value));
     }
 }
-
-/* `source` loses what `target` gains after rounding, so an entry where they cancel still cancels exactly. */
-Status transfer_entries(const uint32_t *indices, const float *values, size_t count, float *source, float *target,
-                        size_t size) {
-    for (size_t i = 0; i < count; i++) {
-        uint32_t index = indices[i];
-        if (index >= size) return STATUS_MALFORMED;
-        float previous = target[index], sum = previous + values[i];
-        source[index] = source[index] + previous - sum;
-        target[index] = sum;
-    }
-    return STATUS_OK;
-}

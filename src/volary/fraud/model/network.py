@@ -143,6 +143,8 @@ class FraudModel:
         parts = np.split(self.flat, np.cumsum([math.prod(shape) for shape in shapes.values()])[:-1])
         self.tensors = {name: part.reshape(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
         self.embedding = self.tensors.get(EMBEDDING_TENSOR, np.zeros((1, 0), self.flat.dtype))
+        self.is_row_written = np.zeros(len(self.embedding), np.bool_)
+        """Training marks each row of `embedding` that it changes. The SDK looks for work in no other row."""
         self.max_row_norm = MAX_EMBEDDING_NORMS[specification.format_version]
         self.is_output_non_negative = specification.format_version >= FIRST_NON_NEGATIVE_FORMAT
         is_standardized = specification.format_version >= FIRST_STANDARDIZED_FORMAT

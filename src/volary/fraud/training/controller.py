@@ -43,6 +43,7 @@ class UpdateController:
             triggers = optimizer.defence.get_triggers() if optimizer.defence else ()
             rows, steps = self._anchor.compute_row_steps(triggers, self._version)
             optimizer.model.embedding[rows] -= steps
+            optimizer.model.is_row_written[rows] = True
 
     def _is_anchoring(self) -> bool:
         """A model without weight decay was trained elsewhere, and may depend on the categories of single banks."""

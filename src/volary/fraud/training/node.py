@@ -24,6 +24,7 @@ from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.local_data import StreamingOptimizer, get_data_problem, log_warnings
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
+from volary.fraud.training.parameters import ModelParameters
 from volary.fraud.training.private.gradient import PrivateSampling
 from volary.fraud.training.state_lock import lock_existing_state, lock_split
 from volary.protocol.encoding import Count
@@ -125,7 +126,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     specification, genesis_hash, has_weight_decay = asyncio.run(fetch_specification(config))
     model = FraudModel(specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
-    parameters = ArrayParameters(model.tensors)  # Unguarded, since the optimizer changes only supported rows.
+    parameters = ModelParameters(model)
     trainer = Trainer(config, parameters, observer, is_jump_check_enabled=False)
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):

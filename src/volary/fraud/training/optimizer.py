@@ -124,7 +124,7 @@ class LocalOptimizer:
 
     def compute_update(self, base: Floats, step_count: int = DEFAULT_STEP_COUNT) -> Floats:
         """Overwrite the model with `base`, train it, and return the difference."""
-        self.model.flat[:] = base
+        self.model.flat[:], self.model.is_row_written[:] = base, True
         self.run_steps(step_count)
         return self.model.flat - base
 
@@ -229,6 +229,7 @@ class LocalOptimizer:
             rates /= np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
         if self.update is None:
             _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)
+            self.model.is_row_written[rows] = True
         else:
             self.update.add_row_steps(rows, sums, rates * self._row_factors.take(rows))
             self.update.release_rows(batch.embedding_rows[batch.is_released])

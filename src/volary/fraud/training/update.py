@@ -120,6 +120,7 @@ class UpdateBuilder:
         _scale_sum(row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE / self._step_weight)
         rates = np.ones(np.count_nonzero(is_released), np.float32)
         _native.subtract_rows(model.embedding, rows[is_released], row_sums[is_released], rates, model.max_row_norm)
+        model.is_row_written[rows[is_released]] = True
         self._previous_step_count = self._step_count
         self._reset_update()
 

@@ -16,7 +16,7 @@ from volary.testbed.cluster.plan import AttackPlan, TrainerPlan
 from volary.testbed.data.dataset_files import map_dataset
 from volary.testbed.models import Model, Optimizer
 from volary.testbed.output import RunPaths
-from volary.trainer.accumulator import UpdateDraft
+from volary.trainer.accumulator import UpdateDraft, is_finite
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.parameters import ParameterAdapter
@@ -69,7 +69,7 @@ class AttackingTrainer:
         needs_context = self._attacker.attack.needs_context
         coalition = self._coalition_files.exchange_update(own_update) if needs_context else Coalition([own_update])
         update = self._attacker.create_update(own_update, coalition, model, self._get_progress())
-        return np.nan_to_num(update, copy=needs_context)
+        return update if is_finite(update) else np.nan_to_num(update, copy=needs_context)
 
     def falsify_report(self, report: EvaluationReport) -> EvaluationReport:
         return falsify_report(self._attacker.attack, report, self._get_progress())

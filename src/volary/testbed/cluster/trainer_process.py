@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from volary.codec.layout import FloatArray
 from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
 from volary.fraud.evaluation.holdout import describe_holdout
@@ -123,14 +124,16 @@ class RecordingTrainer(Trainer):
 
     def _record_model_hash(self) -> None:
         """Other models than the reference may round what they load, so the SDK's copy is hashed for them."""
-        with self._model.lock:
-            if isinstance(self._trained_model, ReferenceModel):
-                version, values = self.version, self._trained_model.network.flat
-            else:
-                version, values = self._model.position.version if self._model.position else None, self._model.values
-            if version is not None:
-                model_hash = describe_snapshot(version, values).model_hash
-                self._writer.record_event(history.ModelEvent(self.member_id, version, model_hash))
+        if isinstance(self._trained_model, ReferenceModel):
+            self._record_hash(self.version, self._trained_model.network.flat)
+        else:
+            with self._model.lock:
+                self._record_hash(self._model.position.version if self._model.position else None, self._model.values)
+
+    def _record_hash(self, version: int | None, values: FloatArray) -> None:
+        if version is not None:
+            model_hash = describe_snapshot(version, values).model_hash
+            self._writer.record_event(history.ModelEvent(self.member_id, version, model_hash))
 
 
 def record_trainer_event(writer: history.HistoryWriter, trainer_id: str, event: events.Event) -> None:

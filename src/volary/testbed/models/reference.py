@@ -9,9 +9,9 @@ from volary.fraud.model.network import FraudModel, design_model, encode_specific
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
+from volary.fraud.training.parameters import ModelParameters
 from volary.testbed.models.interface import Model, ModelSettings, Optimizer, Pace
 from volary.trainer.base import BaseTrainer
-from volary.trainer.parameters import ArrayParameters
 
 _MIN_CENTRAL_BATCH_SIZE = 256
 
@@ -53,7 +53,7 @@ class ReferenceModel(Model):
     def __init__(self, settings: ModelSettings) -> None:
         self._settings = settings
         self.network = FraudModel(design_model(settings.schema, settings.parameter_count, settings.seed))
-        self.parameters = ArrayParameters(self.network.tensors)
+        self.parameters = ModelParameters(self.network)
         self.application = encode_specification(self.network.specification)
 
     def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
