@@ -97,6 +97,8 @@ def parse_arguments():
     parser.add_argument("action", choices=["run", "prepare", "generate", "audit", "report"])
     parser.add_argument("directory", type=lambda text: Path(text).absolute(), help="must not hold an earlier run")
     parser.add_argument("--parameter-count", type=int, default=1_000_000)
+    parser.add_argument("--entry-count", type=int, help="run, generate: of an update; default the limit")
+    parser.add_argument("--buffer-size", type=int, help="run, prepare: K; default from the number of identities")
     parser.add_argument("--identity-count", type=int, default=1200)
     parser.add_argument("--rate", type=float, default=40, help="offered updates per second, over all machines")
     parser.add_argument("--duration", type=float, default=60)
@@ -134,9 +136,8 @@ def main():
     if options.action == "prepare":
         sizes = (options.parameter_count, options.identity_count)
         storage = Storage(options.storage_hosts, options.storage_mbps, options.downlink)
-        return prepare_run(
-            options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root, options.is_audited, storage
-        )
+        settings = (options.data_root, options.is_audited, storage, options.buffer_size)
+        return prepare_run(options.directory, options.hosts, FIRST_PORT, *sizes, *settings)
     if options.action == "generate":
         return sys.exit(run_generators(options))
     if options.action == "audit":

@@ -187,7 +187,8 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
     async with contextlib.AsyncExitStack() as stack:
         history = stack.enter_context(contextlib.closing(HistoryWriter(history_path)))
         identities, clients = [], []
-        for index, payload in zip(indices, load_payloads(run.layout, indices, options.payload_cache), strict=True):
+        payloads = load_payloads(run.layout, indices, options.payload_cache, options.entry_count)
+        for index, payload in zip(indices, payloads, strict=True):
             client = StoreClient(run.get_client_config(get_trainer_id(index)), CLIENT_TIMEOUT)
             await stack.enter_async_context(client)
             root = compute_payload_root(run.layout, payload)

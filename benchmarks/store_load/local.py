@@ -73,7 +73,7 @@ def count_accepted_connections(process_id):
 
 def read_usage(replicas, network, site_prefix):
     """Return cumulative CPU seconds by process kind and link bytes, as means over `replicas` (index to process)."""
-    usage = dict.fromkeys(("api_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0)
+    usage = dict.fromkeys(("api_cores", "gateway_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0)
     usage |= {"event_loop_cores": 0.0, "accepted_connections": 0.0}
     for index, replica in replicas.items():
         traffic = network.read_traffic()[f"{site_prefix}{index}"]
@@ -84,6 +84,7 @@ def read_usage(replicas, network, site_prefix):
         usage["accepted_connections"] += count_accepted_connections(replica.pid) / len(replicas)
         for process in (replica, *replica.children()):
             kind = "api" if process is replica else "etcd" if process.name() == "etcd" else "step"
+            kind = "gateway" if "volary.storage.gateway" in process.cmdline() else kind
             usage[f"{kind}_cores"] += sum(process.cpu_times()[:2]) / len(replicas)
     return usage
 
@@ -101,7 +102,7 @@ def run_locally(options, run_generators, create_report):
         configure_paths(options, network, stack)
         hosts, sizes = [site.address for site in sites], (options.parameter_count, options.identity_count)
         storage = Storage([site.address for site in storage_sites], options.storage_mbps, options.downlink)
-        prepare_run(directory, hosts, FIRST_PORT, *sizes, storage=storage)
+        prepare_run(directory, hosts, FIRST_PORT, *sizes, storage=storage, buffer_size=options.buffer_size)
         survivors, victims = {}, []
         for group, stem, group_sites, kill_count in (
             ("store", "replica", sites, options.kill_count),
@@ -130,7 +131,7 @@ def run_locally(options, run_generators, create_report):
             if len(samples) < 2:
                 return None
             (first_time, first), (last_time, last) = ((sample_time, usage[group]) for sample_time, usage in samples)
-            usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
+            usage = {name: round((last[name] - first[name]) / (last_time - first_time), 3) for name in first}
             return usage | {"api_resident_bytes": max(node.memory_info().rss for node in survivors[group].values())}
 
         error = run_generators(options, observe_run, [site.namespace_path for site in bank_sites])

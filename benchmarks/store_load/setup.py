@@ -40,7 +40,15 @@ def get_trainer_id(index):
 
 
 def prepare_run(
-    directory, hosts, first_port, parameter_count, identity_count, data_root=None, is_audited=False, storage=NO_STORAGE
+    directory,
+    hosts,
+    first_port,
+    parameter_count,
+    identity_count,
+    data_root=None,
+    is_audited=False,
+    storage=NO_STORAGE,
+    buffer_size=None,
 ):
     """Write credentials, `replica<i>.toml`, `storage<i>.toml` and `run.json`. Retention is short, to save disk."""
     storage_nodes = [
@@ -57,6 +65,8 @@ def prepare_run(
     model = FraudModel(design_model(schema, parameter_count, max_hidden_width=896))  # The costlier step.
     members = [*replicas, *trainers, MemberSpec(OBSERVER_ID, Role.OBSERVER), MemberSpec(AUDITOR_ID, Role.AGGREGATOR)]
     parameters = derive_parameters(identity_count)
+    if buffer_size:
+        parameters = replace(parameters, buffer_size=buffer_size, max_byzantine_count=max(1, buffer_size // 4))
     if storage.downlink_bytes_per_second:
         parameters = replace(parameters, downlink_bytes_per_second=storage.downlink_bytes_per_second)
     consortium = provision_consortium(directory / "consortium", [*members, *storage_nodes], model.tensors, parameters)
@@ -108,21 +118,21 @@ class Run:
         return ClientConfig(credentials=credentials, replica_urls=tuple(urls or self.urls))
 
 
-def load_payloads(layout, identity_indices, cache_directory):
+def load_payloads(layout, identity_indices, cache_directory, entry_count=None):
     """Like `create_payloads`, which takes a quarter of a second for each at 50M parameters."""
     if cache_directory is None:
-        return create_payloads(layout, identity_indices)
+        return create_payloads(layout, identity_indices, entry_count)
     cache_directory.mkdir(parents=True, exist_ok=True)
-    paths = {index: cache_directory / f"{layout.fingerprint.hex()}-{index}" for index in identity_indices}
+    paths = {index: cache_directory / f"{layout.fingerprint.hex()}-{entry_count}-{index}" for index in identity_indices}
     missing_indices = [index for index, path in paths.items() if not path.exists()]
-    for index, payload in zip(missing_indices, create_payloads(layout, missing_indices), strict=True):
+    for index, payload in zip(missing_indices, create_payloads(layout, missing_indices, entry_count), strict=True):
         write_file_atomically(paths[index], payload)
     return [path.read_bytes() for path in paths.values()]
 
 
-def create_payloads(layout, identity_indices):
-    """Return one full-size update per identity: a shared signal plus noise, spread over the whole model."""
-    entry_count = get_max_entry_count(layout)
+def create_payloads(layout, identity_indices, entry_count=None):
+    """Return one update per identity, by default of full size: a shared signal plus noise, spread over the model."""
+    entry_count = entry_count or get_max_entry_count(layout)
     values, payloads = np.zeros(layout.size, np.float32), []
     for identity_index in identity_indices:
         rng = np.random.default_rng(identity_index)
