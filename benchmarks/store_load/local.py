@@ -73,7 +73,9 @@ def count_accepted_connections(process_id):
 
 def read_usage(replicas, network, site_prefix):
     """Return cumulative CPU seconds by process kind and link bytes, as means over `replicas` (index to process)."""
-    usage = dict.fromkeys(("api_cores", "gateway_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0)
+    usage = dict.fromkeys(
+        ("api_cores", "gateway_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0
+    )
     usage |= {"event_loop_cores": 0.0, "accepted_connections": 0.0}
     for index, replica in replicas.items():
         traffic = network.read_traffic()[f"{site_prefix}{index}"]

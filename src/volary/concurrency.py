@@ -27,7 +27,7 @@ class Batcher(Generic[Item, Result]):
 
     An item is always handled by a call of `process` that starts after the item was enqueued. While a batch runs,
     another starts only if it is full or `stagger_seconds` after the last start, so the request rate does not grow with
-    the rate of items. A caller that waits for each result is never delayed.
+    the rate of items. A caller that waits for each result is never delayed, unless `staggers_if_idle`.
     """
 
     def __init__(
@@ -38,6 +38,7 @@ class Batcher(Generic[Item, Result]):
         max_batch_size: int,
         get_size: Callable[[Item], int] = lambda _: 1,
         stagger_seconds: float = 0.0,
+        staggers_if_idle: bool = False,
     ) -> None:
         self._process = process
         self._concurrency = concurrency
@@ -46,6 +47,7 @@ class Batcher(Generic[Item, Result]):
         self._queue: deque[tuple[Item, asyncio.Future[Result]]] = deque()
         self._workers: set[asyncio.Task[None]] = set()
         self._stagger_seconds = stagger_seconds
+        self._staggers_if_idle = staggers_if_idle
         self._next_start_time = 0.0
         self._active_count = self._running_count = 0
         self.queued_size = 0
@@ -80,7 +82,8 @@ class Batcher(Generic[Item, Result]):
         try:
             while self._queue:
                 delay = self._next_start_time - loop.time()
-                if self._running_count and self.queued_size < self._max_batch_size and delay > _TIMER_RESOLUTION:
+                is_staggered = self._running_count or self._staggers_if_idle
+                if is_staggered and self.queued_size < self._max_batch_size and delay > _TIMER_RESOLUTION:
                     await asyncio.sleep(delay)
                 else:
                     self._next_start_time = loop.time() + self._stagger_seconds

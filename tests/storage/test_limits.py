@@ -5,18 +5,21 @@ import contextlib
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from tests.storage.test_requests import sign_update
 from tests.support.cluster import wait_until
 from tests.support.slices import SLICED_LAYOUT
 from tests.support.storage import ShardedCluster
 from volary.concurrency import cancel_tasks
+from volary.identity.signatures import Signer
 from volary.protocol import storage as messages
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal
+from volary.protocol.roster import Signature
 from volary.protocol.storage import Registration, RegistrationResult
-from volary.protocol.update import UpdateHeader, compute_update_id
+from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.storage import admission, node, submission
 from volary.storage.admission import UploadPacer
 from volary.storage.node import MAX_SERVER_ROSTER_AGE_SECONDS
@@ -174,3 +177,32 @@ async def test_a_node_serves_slices_until_its_roster_is_30_seconds_old(tmp_path,
         clock.now = 30.0
         with pytest.raises(UnavailableError, match="no contact with a quorum"):
             await calls.read_bundles(node_id, [])
+
+
+@pytest.mark.integration
+async def test_a_trainer_has_one_refused_small_update_stored_per_acknowledged_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(submission, "_UPLOAD_HOLD_SECONDS", 3600.0)
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        submissions, log, trainer = cluster.gateways[0].submissions, cluster.nodes[0].log, cluster.trainer_ids[0]
+        client, registrations = cluster.gateways[0].follower.client, []
+        register_updates = client.register_updates
+        client.register_updates = lambda batch, index: registrations.extend(batch) or register_updates(batch, index)
+
+        async def submit_update(sequence, nonce=""):
+            """Return whether it was acknowledged, and whether the node wrote it."""
+            header, payload = cluster.create_sliced_update(trainer, sequence)
+            header, cursor, acknowledgement = replace(header, nonce=nonce), log.cursor, None
+            update_id = compute_update_id(header)
+            signed = Signer(cluster.consortium.credentials[trainer]).sign(UpdateStatement(update_id))
+            registration = Registration(header, Signature(signed.certificate, signed.signature), len(payload), False)
+            with contextlib.suppress(RefusalError):
+                acknowledgement = await submissions.submit_update(
+                    update_id, registration, lambda: asyncio.sleep(0, payload), has_small_body=True
+                )
+            return acknowledgement is not None, log.cursor > cursor
+
+        assert await submit_update(1) == (True, True)
+        assert all(registration.is_stored for registration in registrations)
+        assert await submit_update(2) == (False, True)  # The first is still pending.
+        assert await submit_update(1) == (True, False)
+        assert await submit_update(2, "1" * 32) == (False, False)

@@ -22,8 +22,13 @@ class ResponseParser:
     """Skips interim responses. The body of a success extends `received`, from its present end if the status is 206."""
 
     def __init__(
-        self, max_size: int, received: bytearray | None = None, reserve_bytes: Callable[[int], None] | None = None
+        self,
+        max_size: int,
+        received: bytearray | None = None,
+        reserve_bytes: Callable[[int], None] | None = None,
+        on_partial_body: Callable[[bytearray], None] | None = None,
     ) -> None:
+        self._on_partial_body = on_partial_body
         self._reserve_bytes = reserve_bytes
         self.status = 0
         self.received_size = 0
@@ -96,6 +101,8 @@ class ResponseParser:
         if len(self._body) > self._max_size:
             self._body.clear()
             raise IntegrityError(f"the response exceeds max_size {self._max_size}")
+        if self._on_partial_body is not None and self.is_success:
+            self._on_partial_body(self._body)
 
     def on_message_complete(self) -> None:
         self.has_started = self.is_complete = bool(self.status)

@@ -70,6 +70,8 @@ class Request:
     """The `UploadProgress.offset` at which `body` starts."""
     reserve_bytes: Callable[[int], None] | None = None
     """Receives the size of each part of the response body before it is stored, and may raise IntegrityError."""
+    on_partial_body: Callable[[bytearray], None] | None = None
+    """Receives the body of a success each time it has grown, and may raise IntegrityError."""
 
 
 class _Watchdog:
@@ -83,7 +85,7 @@ class _Watchdog:
         self.connection: Connection | None = None
         self.is_connected = False
         """The TCP handshake has ended. `connection` is set only after the TLS handshake."""
-        self.parser = ResponseParser(request.max_size, request.received, request.reserve_bytes)
+        self.parser = ResponseParser(request.max_size, request.received, request.reserve_bytes, request.on_partial_body)
         self.reported_size = 0
         """The bytes of the body that the request's `progress_path` has last reported."""
         self.meter = current_meter.get(TransferMeter())

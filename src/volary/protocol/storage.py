@@ -39,6 +39,8 @@ ADMISSION_HOLD_SECONDS = 2.5
 """How long a node queues a trainer that asks to upload, before it answers `rate_limited`."""
 HOLD_SECONDS = 0.3
 """How long a node holds an inventory query or a step call for which it has no news."""
+STREAM_SECONDS = 1.0
+"""A longer inventory response would delay the replica's releases, and its proof that an update is absent."""
 
 
 class Bundle(msgspec.Struct, frozen=True, array_like=True):
@@ -68,6 +70,8 @@ class InventoryQuery(msgspec.Struct, frozen=True):
     """Certificates in the roster that a lost roster has revoked."""
     max_count: PositiveCount | None = None
     """Of the answer's `masks`."""
+    accepts_interim_answers: bool = False
+    """The node then reports changes as they occur, for up to STREAM_SECONDS (store/shards/interim_answers.py)."""
 
 
 class InventoryChanges(msgspec.Struct, frozen=True):

@@ -1,6 +1,8 @@
 """A storage node's endpoints. Those for trainers and for downloads have the paths and the format of a replica's."""
 
 import functools
+import math
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -8,12 +10,13 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from volary.client.transport import MIN_RESUMABLE_SIZE
 from volary.codec.layout import Layout
 from volary.codec.sparse import get_max_payload_size
 from volary.identity.certificates import Identity
 from volary.protocol import storage as messages
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import Hash, append_object
+from volary.protocol.encoding import Hash, append_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal, SubmitQuery, UploadProgress
 from volary.protocol.monitoring import StorageNodeHealth
@@ -44,6 +47,7 @@ from volary.store.api.routes import ANY_ROLE, SERVER_ROLES, Route
 from volary.store.api.updates import discard_body, parse_submit
 from volary.store.ledger.membership import Membership
 from volary.store.shards.calls import StorageCalls
+from volary.store.shards.interim_answers import MAX_INTERIM_COUNT, encode_interim_answer
 from volary.store.submit.uploads import RateLimiter, Uploads
 
 SUBMITS_PER_SECOND = 8.0
@@ -107,6 +111,7 @@ class MemberApi:
             admission,
             lambda: self._receive_payload(request, trainer, update_id, query),
             query.waited_seconds,
+            has_small_body=request.content_length == query.payload_size < MIN_RESUMABLE_SIZE,
         )
         return create_json_response(acknowledgement)
 
@@ -185,16 +190,35 @@ class SliceApi:
         order = await read_object(request, CopyOrder)
         return _create_response(await self.copies.copy_slices(order.source_id, order.masks))
 
-    async def _get_inventory(self, request: web.Request, caller: Identity) -> web.Response:
+    async def _get_inventory(self, request: web.Request, caller: Identity) -> web.StreamResponse:
         query, log = await read_object(request, InventoryQuery, _MAX_QUERY_BYTES), self.log
         self.denials.record_report(caller.member_id, query.denied_fingerprints)
-        cursor = 0
-        if query.log_id == log.log_id:
-            await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
-            if (cursor := query.cursor) == log.cursor:
-                await log.changed.wait(messages.HOLD_SECONDS)
-        masks, next_cursor = log.list_page(cursor, query.max_count)
-        changes = InventoryChanges(
+        if query.log_id != log.log_id:
+            return _create_response(self._describe_changes(0, query.max_count))
+        await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
+        changes = await self._wait_for_changes(query.cursor, query.max_count)
+        if not (query.accepts_interim_answers and changes.masks):
+            return _create_response(changes)
+        await (response := web.StreamResponse()).prepare(request)
+        end_time, remaining_count = time.monotonic() + messages.STREAM_SECONDS, query.max_count or math.inf
+        for _ in range(MAX_INTERIM_COUNT):
+            remaining_count -= len(changes.masks)
+            if not changes.masks or remaining_count <= 0 or time.monotonic() >= end_time:
+                break
+            await response.write(encode_interim_answer(changes))
+            changes = await self._wait_for_changes(changes.cursor, query.max_count)
+        await response.write_eof(encode_object(changes))
+        return response
+
+    async def _wait_for_changes(self, cursor: int, max_count: int | None) -> InventoryChanges:
+        if cursor == self.log.cursor:
+            await self.log.changed.wait(messages.HOLD_SECONDS)
+        return self._describe_changes(cursor, max_count)
+
+    def _describe_changes(self, cursor: int, max_count: int | None) -> InventoryChanges:
+        log = self.log
+        masks, next_cursor = log.list_page(cursor, max_count)
+        return InventoryChanges(
             log_id=log.log_id,
             cursor=next_cursor,
             masks=masks,
@@ -205,7 +229,6 @@ class SliceApi:
             has_unreadable_records=log.has_unreadable_records,
             is_partial=next_cursor != log.cursor,
         )
-        return _create_response(changes)
 
     async def _advance_step(self, request: web.Request, caller: Identity) -> web.Response:
         call = await read_object(request, StepCall, messages.MAX_STEP_BYTES)

@@ -37,12 +37,16 @@ Records: TypeAlias = list[tuple[str, Location]]
 SCRUB_INTERVAL = 60.0
 """Between two passes."""
 SCRUB_BYTES_PER_SECOND = 10e6
+SCRUB_UPDATES_PER_SECOND = 100
+"""The cost of a small record is CPU time under the interpreter lock, and not its bytes."""
 
 _KEY = struct.Struct("<32sI")
 """A record starts with its update ID and its mask, and is named by their hash."""
 _CHECKSUM = struct.Struct("<I")
 """Of the signature, which no hash covers. It follows the key, and precedes the encoded bundle."""
 _MAX_APPEND_BYTES = 8 * 2**20
+_WRITE_INTERVAL = 0.02
+"""Each write costs a thread switch, an fsync and a message to every replica, however little it holds."""
 _SCRUB_BATCH_SIZE = 16
 
 logger = logging.getLogger(__name__)
@@ -138,6 +142,8 @@ class SliceLog:
             concurrency=1,
             max_batch_size=_MAX_APPEND_BYTES,
             get_size=lambda item: count_bundle_bytes(item[1]),
+            stagger_seconds=_WRITE_INTERVAL,
+            staggers_if_idle=True,
         )
         self._unreadable_ids: set[str] = set()
         """The updates whose entry has `unreadable_masks`."""
@@ -215,8 +221,9 @@ class SliceLog:
         """Make one pass. The replicas then restore what it has removed, before the other copies are damaged too."""
         update_ids = list(self._entries)
         for start in range(0, len(update_ids), _SCRUB_BATCH_SIZE):
-            size = await self.verify_updates(update_ids[start : start + _SCRUB_BATCH_SIZE])
-            await asyncio.sleep(size / SCRUB_BYTES_PER_SECOND)
+            batch = self._entries.keys() & update_ids[start : start + _SCRUB_BATCH_SIZE]
+            size = await self.verify_updates(batch)
+            await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, len(batch) / SCRUB_UPDATES_PER_SECOND))
 
     async def release_updates(
         self, releases: Iterable[tuple[str, int]], replica_id: str, replica_ids: Collection[str]

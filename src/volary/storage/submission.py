@@ -18,7 +18,7 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Signed
 from volary.protocol.storage import ADMISSION_HOLD_SECONDS, MAX_BATCH_SIZE, Bundle, Registration, RegistrationResult
-from volary.protocol.update import compute_slice_root, compute_update_id
+from volary.protocol.update import UpdateHeader, compute_slice_root, compute_update_id
 from volary.retry import retry_operation
 from volary.storage.admission import UploadPacer
 from volary.storage.scatter import Scatter
@@ -35,6 +35,7 @@ REGISTRATION_RETRY_SECONDS = 3.0
 _UPLOAD_HOLD_SECONDS = 1.5
 """Below a trainer's stall timeout, after which it would upload again elsewhere."""
 _REGISTRATION_CONCURRENCY = 8
+_REGISTRATION_STAGGER_SECONDS = 0.02
 
 
 def _read_result(result: RegistrationResult) -> Signed | None:
@@ -44,11 +45,38 @@ def _read_result(result: RegistrationResult) -> Signed | None:
     return result.acknowledgement
 
 
+class _AdmissionCredits:
+    """Bounds the slices that a trainer can have stored without a replica's admission.
+
+    A trainer has one credit, for the sequence after its highest that this node has had acknowledged, and on a base
+    version that is known to exist. It regains the credit with the acknowledgement of a higher sequence.
+    """
+
+    def __init__(self) -> None:
+        self._acknowledged_sequences: dict[str, int] = {}
+        self._spent_trainers: set[str] = set()
+        self._max_base_version = 0
+
+    def take_credit(self, header: UpdateHeader) -> bool:
+        is_next = header.sequence == self._acknowledged_sequences.get(header.trainer, 0) + 1
+        if not is_next or header.base_version > self._max_base_version or header.trainer in self._spent_trainers:
+            return False
+        self._spent_trainers.add(header.trainer)
+        return True
+
+    def record_acknowledgement(self, header: UpdateHeader) -> None:
+        self._max_base_version = max(self._max_base_version, header.base_version)
+        if header.sequence > self._acknowledged_sequences.get(header.trainer, 0):
+            self._acknowledged_sequences[header.trainer] = header.sequence
+            self._spent_trainers.discard(header.trainer)
+
+
 class StorageSubmissions:
     def __init__(self, layout: Layout, client: StoreClient, scatter: Scatter, pacer: UploadPacer) -> None:
         self.pacer = pacer
         self._admissions: dict[str, tuple[str, float]] = {}
         """By trainer: the ID of the update that it may upload, and the monotonic time until which it may begin."""
+        self._credits = _AdmissionCredits()
         self._queued_trainers: set[str] = set()
         self._turn_times: dict[str, float] = {}
         self._layout = layout
@@ -58,7 +86,12 @@ class StorageSubmissions:
         """By trainer: the ID of the update that is being saved, and its task."""
         self._batch_indices = itertools.count()
         self._queues = {
-            is_stored: Batcher(self._send_batch, concurrency=_REGISTRATION_CONCURRENCY, max_batch_size=MAX_BATCH_SIZE)
+            is_stored: Batcher(
+                self._send_batch,
+                concurrency=_REGISTRATION_CONCURRENCY,
+                max_batch_size=MAX_BATCH_SIZE,
+                stagger_seconds=_REGISTRATION_STAGGER_SECONDS,
+            )
             for is_stored in (False, True)
         }
         """An admission does not wait behind registrations, which wait for etcd and for signatures."""
@@ -74,12 +107,16 @@ class StorageSubmissions:
         admission: Registration,
         receive_payload: Callable[[], Awaitable[bytes]],
         waited_seconds: float = 0.0,
+        has_small_body: bool = False,
     ) -> Signed:
-        """Return the acknowledgement. The caller has verified that `update_id` is that of `admission.header`."""
+        """Return the acknowledgement. The caller has verified that `update_id` is that of `admission.header`.
+
+        With `has_small_body`, the whole payload is on its way, so a replica's refusal would save the trainer nothing.
+        """
         trainer = admission.header.trainer
         hold_seconds = ADMISSION_HOLD_SECONDS  # The trainer expects that of a request without a body.
         if (task := self._find_save(update_id, trainer)) is None:
-            if acknowledgement := await self._admit_upload(update_id, admission, waited_seconds):
+            if acknowledgement := await self._admit_upload(update_id, admission, waited_seconds, has_small_body):
                 return acknowledgement
             payload, hold_seconds = await receive_payload(), _UPLOAD_HOLD_SECONDS
             self._admissions.pop(trainer, None)
@@ -89,7 +126,9 @@ class StorageSubmissions:
             raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
         return task.result()
 
-    async def _admit_upload(self, update_id: str, admission: Registration, waited_seconds: float) -> Signed | None:
+    async def _admit_upload(
+        self, update_id: str, admission: Registration, waited_seconds: float, has_small_body: bool
+    ) -> Signed | None:
         """Return the acknowledgement if the store has the update already."""
         trainer = admission.header.trainer
         admitted_id, deadline = self._admissions.get(trainer, ("", 0.0))
@@ -101,6 +140,8 @@ class StorageSubmissions:
         if not is_reserved:  # Otherwise this update takes over the bytes of the unused admission.
             await self._reserve_bytes(trainer, admission.payload_size, waited_seconds)
             deadline = time.monotonic() + ADMISSION_SECONDS
+        if has_small_body and self._credits.take_credit(admission.header):
+            return None
         is_admitted = False
         try:
             acknowledgement = _read_result(await self._queues[False].enqueue(admission))
@@ -149,6 +190,7 @@ class StorageSubmissions:
                     await self._scatter.store_bundle(bundle, stored_masks)
         except TimeoutError:
             raise UnavailableError(f"update {update_id} was not saved within {SAVE_TIMEOUT_SECONDS} s") from None
+        self._credits.record_acknowledgement(admission.header)
         return acknowledgement
 
     async def _register_copies(self, registration: Registration, stored_masks: dict[str, int]) -> Signed | None:

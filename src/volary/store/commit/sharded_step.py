@@ -92,7 +92,7 @@ class ShardedStep:
         holdings = self._storage.holdings
         missing_ids = [name for name in update_ids if mask & ~holdings.get_mask(node_id, name)]
         copied_ids = self._storage.select_readable(missing_ids)
-        await map_concurrently(functools.partial(self._push_slices, node_id, mask), set(missing_ids) - copied_ids, 4)
+        await map_concurrently(functools.partial(self._push_slices, node_id, mask), set(missing_ids) - copied_ids)
         if not await self._storage.copy_slices(node_id, dict.fromkeys(copied_ids, mask)):
             raise UnavailableError(f"no node delivered some of the slices that {node_id} lacks")
 

@@ -8,7 +8,7 @@ import asyncio
 import functools
 import ssl
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 from volary.client.transport import Request, Transport
@@ -22,6 +22,7 @@ from volary.protocol.errors import IntegrityError, UnavailableError, VolaryError
 from volary.protocol.storage import BUNDLES_PATH, READS_PATH, SLICE_PROTOCOL, Bundle
 from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import check_update_limits, verify_pieces
+from volary.store.shards.interim_answers import InterimReader
 
 T = TypeVar("T")
 
@@ -33,6 +34,8 @@ CALL_TIMEOUT_SECONDS = 60.0
 _MAX_ANSWER_BYTES = 64 * 1024
 _PUSH_CONCURRENCY = 2
 """One connection sends while the other waits for its answer. With more, bundles would not form batches."""
+_PUSH_INTERVAL = 0.03
+"""A request costs both sides several times as much CPU time as a small bundle (journal/upload-path.md)."""
 _MAX_PUSH_BYTES = 4 * 2**20
 _MAX_BUNDLE_OVERHEAD_BYTES = 16 * 1024
 
@@ -76,17 +79,19 @@ class StorageCalls:
         response_type: type[T],
         stall_timeout: float = STALL_SECONDS,
         max_size: int = _MAX_ANSWER_BYTES,
+        on_interim_answer: Callable[[T], None] | None = None,
     ) -> T:
-        """Raise UnavailableError for every failure. `max_size` limits the response."""
+        """Raise UnavailableError for every failure. `max_size` limits the response, with its interim answers."""
         if (member := self._membership.storage_nodes.get(node_id)) is None:
             raise UnavailableError(f"{node_id} is not a storage node in the roster")
         url = self._urls.get(node_id) or str(member.url)
         request = Request("POST", path, append_object(bytearray(), message), server_fingerprints=member.fingerprints)
-        request.max_size = max_size
+        reader = InterimReader(response_type, on_interim_answer) if on_interim_answer else None
+        request.max_size, request.on_partial_body = max_size, reader.read_answers if reader else None
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                 body = await self._transport.send_request(url, request, stall_timeout)
-            return decode_object(body, response_type)
+            return decode_object(body[reader.offset :] if reader else body, response_type)
         except (VolaryError, TimeoutError) as error:
             raise UnavailableError(f"{node_id} {path}: {str(error) or 'timeout'}") from error
 
@@ -105,6 +110,8 @@ class StorageCalls:
                 concurrency=_PUSH_CONCURRENCY,
                 max_batch_size=_MAX_PUSH_BYTES,
                 get_size=lambda push: sum(map(count_bundle_bytes, push)),
+                stagger_seconds=_PUSH_INTERVAL,
+                staggers_if_idle=True,
             )
         future = self._pushes[node_id].enqueue(push := [bundle])
         self._open_pushes[node_id].add(future)

@@ -1,5 +1,7 @@
 """Follows the inventory of each storage node with a long poll, which is also its heartbeat.
 
+While the inventory changes, the response stays open and reports each write, so an acknowledgement waits for no poll.
+
 Invariant: a replica removes an update from its holdings before it releases it. A node deletes only what a majority
 of the replicas has released, so no majority can acknowledge an update by copies that are deleted.
 """
@@ -25,9 +27,9 @@ _MAX_ENTRY_BYTES = 80
 _SECONDS_PER_ENTRY = 25e-6
 """Delays the next poll, so that a node which invents updates takes a bounded share of the event loop."""
 _MIN_POLL_SECONDS = 0.08
-"""Lets changes form batches on a fast network."""
+"""Lets changes form batches at a node that sends no interim answers."""
 _RETRY_SECONDS = 0.5
-_OVERDUE_SECONDS = 1.5
+_OVERDUE_SECONDS = 1.2
 _ANSWER_TIMEOUT_SECONDS = 3 * STALL_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -44,7 +46,8 @@ class _Follower:
     has_unreadable_records: bool = False
     is_partial: bool = False
     poll_time: float = -math.inf
-    """When the last poll that has ended began."""
+    """When the last poll that has been answered or has failed began."""
+    answer_time: float = -math.inf
 
 
 class Inventories:
@@ -84,7 +87,7 @@ class Inventories:
 
     def is_overdue(self, node_id: str) -> bool:
         """Return whether the node's heartbeat is late. That shows a failure seconds before it is `unreachable`."""
-        return time.monotonic() - self._followers.get(node_id, _Follower()).poll_time > _OVERDUE_SECONDS
+        return time.monotonic() - self._followers.get(node_id, _Follower()).answer_time > _OVERDUE_SECONDS
 
     def _get_state(self, node_id: str) -> str:
         return self._followers[node_id].state if node_id in self._followers else "starting"
@@ -116,7 +119,7 @@ class Inventories:
                 follower.releases.append((update_id, follower.cursor))
 
     async def wait_until(self, condition: Callable[[], bool], timeout: float) -> bool:
-        """Evaluate `condition` after each poll. Return False on timeout."""
+        """Evaluate `condition` after each answer. Return False on timeout."""
         deadline = time.monotonic() + timeout
         while not condition():
             if time.monotonic() >= deadline:
@@ -128,15 +131,17 @@ class Inventories:
         """Until a node's first poll has ended, the holdings lack everything that it holds."""
         await self.wait_until(lambda: not self.select_nodes("starting"), _ANSWER_TIMEOUT_SECONDS)
 
-    async def refresh(self) -> bool:
-        """Wait for a new answer of each node that is reachable. Return whether every node has given one."""
+    async def refresh(self, is_sufficient: Callable[[], bool] = bool) -> bool:
+        """Wait for a new answer of each reachable node, or until `is_sufficient()`. Return whether all answered."""
         start_time = time.monotonic()
 
         def select_outdated() -> set[str]:
             current_ids = {key for key, follower in self._followers.items() if follower.poll_time >= start_time}
             return self._membership.storage_nodes.keys() - current_ids
 
-        await self.wait_until(lambda: select_outdated() <= self.select_nodes("unreachable"), _ANSWER_TIMEOUT_SECONDS)
+        await self.wait_until(
+            lambda: is_sufficient() or select_outdated() <= self.select_nodes("unreachable"), _ANSWER_TIMEOUT_SECONDS
+        )
         return not select_outdated() and not self.select_nodes("unreachable")
 
     async def _follow_node(self, node_id: str, follower: _Follower) -> None:
@@ -147,19 +152,33 @@ class Inventories:
             except UnavailableError as error:
                 if follower.state != "unreachable":
                     logger.info("storage node is unreachable", extra={"node": node_id, "error": str(error)})
-                follower.state, interval = "unreachable", _RETRY_SECONDS
-            follower.poll_time = start_time
-            self._changed.notify_all()
+                follower.state, follower.poll_time, interval = "unreachable", start_time, _RETRY_SECONDS
+                self._changed.notify_all()
             await asyncio.sleep(start_time + interval - time.monotonic())
 
     async def _poll_node(self, node_id: str, follower: _Follower) -> int:
         """Return the number of changes."""
+        start_time, count = time.monotonic(), 0
+
+        def apply_answer(changes: InventoryChanges) -> None:
+            nonlocal count
+            count += len(changes.masks)
+            self._apply_changes(node_id, follower, changes)
+            follower.poll_time, follower.answer_time = start_time, time.monotonic()
+            self._changed.notify_all()
+
         releases, denied_fingerprints = follower.releases[:PAGE_SIZE], self._membership.denied_fingerprints
-        query = InventoryQuery(follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE)
+        query = InventoryQuery(follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE, True)
         # A node of release 0.8.0 ignores `max_count`.
         max_size = _MAX_ENTRY_BYTES * max(2 * PAGE_SIZE, len(self._membership.roster.members) * self._version_count)
-        changes = await self._calls.call_node(node_id, INVENTORY_PATH, query, InventoryChanges, STALL_SECONDS, max_size)
+        changes = await self._calls.call_node(
+            node_id, INVENTORY_PATH, query, InventoryChanges, STALL_SECONDS, max_size, apply_answer
+        )
         del follower.releases[: len(query.releases)]
+        apply_answer(changes)
+        return count
+
+    def _apply_changes(self, node_id: str, follower: _Follower, changes: InventoryChanges) -> None:
         if changes.log_id != follower.log_id:
             follower.releases.clear()
             self._holdings.remove_node(node_id)
@@ -171,4 +190,3 @@ class Inventories:
         failing_ids = self._holdings.failing_ids
         (failing_ids.add if changes.is_disk_failing else failing_ids.discard)(node_id)
         follower.has_unreadable_records = changes.has_unreadable_records
-        return len(changes.masks)

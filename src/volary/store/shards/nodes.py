@@ -131,8 +131,14 @@ class StorageNodes:
 
     async def refresh_unless_readable(self, update_ids: Collection[str]) -> None:
         """Another replica may have heard of an update's copies before this one."""
-        if self._membership.storage_nodes and len(self.select_readable(update_ids)) < len(update_ids):
-            await self.inventories.refresh()
+        unread_ids = list(set(update_ids) - self.select_readable(update_ids))
+
+        def are_all_readable() -> bool:
+            while unread_ids and self.select_readable(unread_ids[-1:]):
+                unread_ids.pop()
+            return not unread_ids
+
+        await self.inventories.refresh(are_all_readable)
 
     async def select_absent(self, update_ids: Collection[str]) -> set[str]:
         """Return the updates with a slice that is on no node, if each node has just stated all that it holds."""
