@@ -1,7 +1,8 @@
 """Time the codec, each kernel and the whole step; print one JSON line per model size and workload.
 
 Workloads: `trained` is local SGD of the reference model with 8 to 128 steps per update; `uniform` is Gaussian noise,
-which spreads entries over every block. Run with OPENBLAS_NUM_THREADS=1.
+which spreads entries over every block. `reference` has the model, data and 25 steps of scenarios/full_size.toml.
+Run with OPENBLAS_NUM_THREADS=1.
 """
 
 import argparse
@@ -41,8 +42,12 @@ MAX_VOTER_COUNT = 480
 
 def generate_updates(workload, parameter_count, count):
     """Yield (layout, base, trained parameters). The arrays are reused."""
-    generator = create_generator(seed=1, bank_count=max(count, 8))
-    model = FraudModel(design_model(generator.schema, parameter_count, max_hidden_width=896))  # The costlier step.
+    if workload == "reference":
+        generator = create_generator("payments", seed=1, bank_count=max(count, 8), mean_record_count=5000)
+        model = FraudModel(design_model(generator.schema, parameter_count))
+    else:
+        generator = create_generator(seed=1, bank_count=max(count, 8))
+        model = FraudModel(design_model(generator.schema, parameter_count, max_hidden_width=896))  # The costlier step.
     layout, base, rng = Layout(model.specification.tensor_shapes), model.flat.copy(), np.random.default_rng(1)
     for bank_index in range(count):
         if workload == "uniform":
@@ -50,7 +55,7 @@ def generate_updates(workload, parameter_count, count):
         else:
             model.flat[:] = base
             optimizer = LocalOptimizer(model, generator.generate_trainer_data(bank_index, 0), rng)
-            optimizer.run_steps(int(2 ** rng.uniform(3, 7)))
+            optimizer.run_steps(25 if workload == "reference" else int(2 ** rng.uniform(3, 7)))
         yield layout, base, model.flat
 
 

@@ -15,7 +15,7 @@ from volary.aggregation.spectrum import MAX_AMPLIFICATION, flatten_spectra
 from volary.aggregation.step import is_sliced, run_step
 from volary.codec.layout import Layout
 from volary.codec.slicing import get_slice_count
-from volary.codec.sparse import encode_update
+from volary.codec.sparse import decode_sparse, encode_update
 from volary.protocol.errors import InputError
 
 SMALL_LAYOUT = Layout([("table", (999, 4)), ("weight", (30, 20)), ("norm.running_mean", (20,))])
@@ -158,7 +158,7 @@ def test_sliced_cosines_are_as_accurate_as_whole_ones(second_input):
     payloads = list(second_input.payloads.values())
     dense = np.zeros((len(payloads), SLICED_LAYOUT.size), np.float32)
     for row, payload in zip(dense, payloads, strict=True):
-        indices, values = Shard(SLICED_LAYOUT).decode_payload(payload)
+        indices, values = decode_sparse(SLICED_LAYOUT, payload)
         row[indices] = values / np.linalg.norm(values)
     batch = UpdateBatch(SLICED_LAYOUT, payloads, shard=Shard(SLICED_LAYOUT, 4))
     (sketches,) = batch.compute_sliced_sketches([b"seed"], 1.0, np.inf, 2048)

@@ -63,6 +63,20 @@ def generate_results(seed):
     for payload in payloads:
         with contextlib.suppress(RefusalError):
             yield from slicing.split_payload(LAYOUT, payload)
+    yield from generate_step_results(seed)
+
+
+def generate_step_results(seed):
+    """Two steps on sparse tables, with one slice or four."""
+    from tests.support.slices import SPARSE_LAYOUTS, generate_sparse_payload
+    from tests.support.steps import StepChain, name_trainers
+
+    rng, layout = np.random.default_rng(seed), SPARSE_LAYOUTS[seed % 8 == 0]
+    chain = StepChain(layout, name_trainers(9), 2, delta_byte_budget=20_000)
+    for _ in range(2):
+        inputs = chain.create_input({index: generate_sparse_payload(layout, rng) for index in range(9)})
+        yield chain.commit_input(inputs)
+        yield chain.record.rule_state
 
 
 def compute_digest(round_count):

@@ -4,9 +4,12 @@ import dataclasses
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+
 from volary.aggregation.step import run_step
 from volary.codec.layout import Layout
 from volary.codec.slicing import split_payload
+from volary.codec.sparse import encode_update
 from volary.protocol.errors import RefusalError
 
 SLICED_LAYOUT = Layout(
@@ -22,6 +25,32 @@ SLICED_LAYOUT = Layout(
     ]
 )
 """Four slices. `large.weight` spans three, and `narrow.weight` two."""
+SPARSE_LAYOUTS = [
+    Layout(
+        [
+            ("first", (row_count, 7)),
+            ("bias", (5,)),
+            ("second", (4683, 7)),
+            ("weight", (201, 170)),
+            ("unused", (999, 3)),
+            ("table:state", (300, 2)),
+        ]
+    )
+    for row_count in (20_001, 300_001)
+]
+"""With one slice and with four. The last block of `second` has 13 values."""
+
+
+def generate_sparse_payload(layout, rng):
+    """An update of a few rows of each table, some of which most updates share, and of all other tensors."""
+    values = np.zeros(layout.size, np.float32)
+    for name, tensor in layout.split(values).items():
+        if name in ("first", "second"):
+            rows = [*rng.integers(len(tensor), size=40), *rng.integers(-3, 3, size=4)]
+            tensor[rows] = rng.choice([-0.01, 0.01, 0.3], (len(rows), 1)) * rng.integers(0, 2, tensor[rows].shape)
+        elif name != "unused":
+            tensor[:] = 1e-3 * rng.standard_normal(tensor.shape) * (rng.random(tensor.shape) < 0.05)
+    return encode_update(layout, values)
 
 
 class ExchangeLog:

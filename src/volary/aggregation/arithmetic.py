@@ -9,6 +9,8 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from volary.codec import _native
+
 Table: TypeAlias = NDArray[np.float64]
 
 
@@ -43,9 +45,9 @@ def compute_weighted_mean(values: Table, weights: Table) -> Table:
 
 def compute_trimmed_mean(values: Table, weights: Table, trimmed_share: float) -> Table:
     """Like `compute_weighted_mean`, without the lowest and the highest `trimmed_share` (below 0.5) of the weight."""
-    order = np.argsort(values, axis=-1, kind="stable")
-    upper_ends = np.cumsum(np.take_along_axis(weights, order, axis=-1), axis=-1)
-    totals = upper_ends[..., -1:]
-    lowest, highest = totals * trimmed_share, totals * (1 - trimmed_share)
-    retained_weights = np.diff(np.clip(upper_ends, lowest, highest), axis=-1, prepend=lowest)
-    return compute_weighted_mean(np.take_along_axis(values, order, axis=-1), retained_weights)
+    values, weights = (np.ascontiguousarray(table, np.float64) for table in (values, weights))
+    keys, means, width = np.empty(values.shape, np.uint64), np.empty(values.shape[:-1]), values.shape[-1]
+    _native.encode_sort_keys(values, width, keys)
+    keys.sort()
+    _native.compute_trimmed_means(values, weights, keys, width, trimmed_share, means)
+    return means

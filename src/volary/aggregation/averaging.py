@@ -7,6 +7,7 @@ iterate by the whole step at once, so the average adds no delay to training.
 import numpy as np
 
 from volary.aggregation.interface import RuleInput
+from volary.aggregation.kernels import decode_delta
 from volary.codec.layout import FloatArray
 
 
@@ -21,6 +22,7 @@ def compute_coverage(effective_entry_count: float, byte_budget: int) -> float:
 
 def average_step(inputs: RuleInput, step: FloatArray, learning_rate: float, lookahead: float) -> None:
     """Turn the iterate's `step` into the version's change, in place."""
-    step *= np.float32(learning_rate / (1 + lookahead))
-    indices, values = inputs.batch.shard.decode_payload(inputs.parent_delta)
+    shard, factor = inputs.batch.shard, np.float32(learning_rate / (1 + lookahead))
+    shard.update_parts(lambda _, values: np.multiply(values, factor, out=values), step)
+    indices, values = decode_delta(shard, inputs.parent_delta)
     step[indices] += values * np.float32(inputs.parent_lookahead / (1 + lookahead))

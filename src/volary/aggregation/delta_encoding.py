@@ -16,7 +16,6 @@ from volary.codec.slicing import Slice, join_pieces
 from volary.codec.sparse import (
     decode_sparse,
     encode_candidates,
-    encode_delta,
     encode_selected_delta,
     get_max_delta_entry_count,
 )
@@ -25,19 +24,19 @@ from volary.codec.sparse import (
 def encode_shard_delta(shard: Shard, values: FloatArray, byte_budget: int) -> bytes:
     """Like `encode_delta`, for the shard's `values`."""
     layout, slice_values = shard.layout, shard.split_values(values)
+    max_count = get_max_delta_entry_count(layout, byte_budget)
     if shard.slice_count == 1:
-        deltas = [_wrap_bytes(encode_delta(layout, flat, byte_budget)) for flat in slice_values]
+        selections = (_select_entries(*held, max_count) for held in zip(shard.slices, slice_values, strict=True))
+        deltas = [_wrap_bytes(encode_selected_delta(layout, selection, byte_budget)) for selection in selections]
         return shard.collective.run_reduction(Reduction(deltas, lambda partials: partials[0]))[0].tobytes()
 
-    max_count = get_max_delta_entry_count(layout, byte_budget)
     histograms = [[histogram] for histogram in shard.map_in_threads(count_magnitudes, slice_values)]
     (counts,) = shard.collective.run_reduction(
         Reduction(histograms, lambda partials: _divide_entries(partials, max_count))
     )
 
     def encode_slice(model_slice: Slice, values: FloatArray, count: int) -> Arrays:
-        indices, selected = select_largest([Segment(values)], count)
-        return _wrap_bytes(encode_candidates(layout, Selection(model_slice.convert_to_flat(indices), selected)))
+        return _wrap_bytes(encode_candidates(layout, _select_entries(model_slice, values, count)))
 
     def combine(partials: Sequence[Arrays]) -> Arrays:
         candidates = Selection(*decode_sparse(layout, join_pieces(layout, [piece.data for (piece,) in partials])))
@@ -47,6 +46,11 @@ def encode_shard_delta(shard: Shard, values: FloatArray, byte_budget: int) -> by
         encode_slice, shard.slices, slice_values, counts[shard.collective.held_slices].tolist()
     )
     return shard.collective.run_reduction(Reduction(pieces, combine))[0].tobytes()
+
+
+def _select_entries(model_slice: Slice, values: FloatArray, count: int) -> Selection:
+    indices, selected = select_largest([Segment(values)], count)
+    return Selection(model_slice.convert_to_flat(indices), selected)
 
 
 def _divide_entries(partials: Sequence[Arrays], max_count: int) -> Arrays:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from volary.protocol.encoding import decode_object, encode_object
 
 Arrays: TypeAlias = Sequence[NDArray[Any]]
-_EncodedArrays: TypeAlias = list[list[tuple[str, tuple[int, ...], bytes]]]
+_EncodedArrays: TypeAlias = list[list[tuple[str, tuple[int, ...], memoryview]]]
 
 
 class Exchange(Protocol):
@@ -36,7 +36,8 @@ class Reduction(NamedTuple):
     partials: Sequence[Arrays]
     """One for each held slice."""
     combine: Callable[[Sequence[Arrays]], Arrays]
-    """Receives one for each slice of the layout. It may run on another participant only, so it has no side effects."""
+    """Receives one for each slice of the layout. It may run on another participant only, so it has no side effects.
+    Its arrays are read-only."""
 
 
 class Collective:
@@ -86,7 +87,7 @@ class Collective:
             slice_index: _encode_arrays([reduction.partials[position] for reduction in reductions])
             for position, slice_index in enumerate(self.held_slices)
         }
-        return _decode_arrays(exchange.combine_partials(partials, combine))
+        return [list(map(np.array, group)) for group in _decode_arrays(exchange.combine_partials(partials, combine))]
 
 
 def _encode_arrays(groups: Sequence[Arrays]) -> bytes:
@@ -101,7 +102,8 @@ def _encode_values(array: NDArray[Any]) -> bytes:
 
 
 def _decode_arrays(data: bytes) -> list[Arrays]:
+    """The arrays are read-only views of `data`, at any alignment."""
     return [
-        [np.frombuffer(values, dtype).reshape(shape).copy() for dtype, shape, values in group]
+        [np.frombuffer(values, dtype).reshape(shape) for dtype, shape, values in group]
         for group in decode_object(data, _EncodedArrays)
     ]

@@ -75,4 +75,5 @@ class SlicedRule:
     """Marks a rule that runs on any subset of the layout's slices. Any other rule sees the layout as one slice.
 
     Such a rule reads coordinates only through `batch.shard`, and branches only on values that all participants have.
+    Its shard is compact, so what it does to a lookup table's values is elementwise and leaves a 0 unchanged.
     """

@@ -5,23 +5,25 @@ updates and T tensors, `scales` and `limits` broadcast to [K, T], and update k e
 scales[k, t] * clip(value, +-limits[k, t]).
 """
 
+import functools
 import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from volary.aggregation.arithmetic import Table
+from volary.aggregation.compact_slice import compact_slice
 from volary.aggregation.exchange import Arrays, Reduction
 from volary.aggregation.shard import Shard
-from volary.aggregation.sketches import Sketches, SlicedSketches
+from volary.aggregation.sketches import Sketches, SlicedSketches, allocate_rows
 from volary.aggregation.slice_kernels import MAX_FACTOR, SliceBatch
+from volary.aggregation.threads import Job, run_jobs
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.slicing import create_slices
-from volary.codec.sparse import check_header
 from volary.protocol.encoding import Buffer
-from volary.protocol.errors import RefusalError
 
 __all__ = ["DEFAULT_SKETCH_WIDTH", "Payload", "Statistics", "Table", "UpdateBatch"]
 
@@ -62,8 +64,9 @@ class UpdateBatch:
 
         statistics, self.is_valid = self.shard.collective.run_reduction(Reduction(partials, combine))
         self.statistics = _unpack_statistics(statistics)
-        for batch in self.slice_batches:
-            batch.clear_updates(~self.is_valid)
+        if not self.is_valid.all():
+            for batch in self.slice_batches:
+                batch.clear_updates(~self.is_valid)
 
     @property
     def update_count(self) -> int:
@@ -75,14 +78,23 @@ class UpdateBatch:
         for batch in self.slice_batches:
             batch.retain_updates(indices)
 
+    def compact_shard(self, delta: bytes) -> None:
+        """Omit most of the tables' values that neither an update nor `delta`, which is valid or empty, changes."""
+        for batch, other in zip(self.slice_batches, _scan_delta(self.shard, delta), strict=True):
+            is_sparse = batch.is_sparse & other.is_sparse
+            batch.model_slice = compact_slice(other.model_slice, is_sparse, batch.marks | other.marks)
+        self.shard.set_slices([batch.model_slice for batch in self.slice_batches])
+
     def compute_statistics(self, limits: ArrayLike) -> Statistics:
         """Return the statistics after clipping. This costs an exchange."""
         table = self._broadcast_table(limits)
-
-        def measure_slice(batch: SliceBatch) -> Arrays:
-            return [self._narrow_statistics(batch.compute_statistics(table[:, batch.model_slice.tensors]))]
-
-        reduction = Reduction(self.shard.map_in_threads(measure_slice, self.slice_batches), self._combine_statistics)
+        results = [np.empty_like(batch.statistics) for batch in self.slice_batches]
+        jobs = [
+            batch.measure_updates(table[:, batch.model_slice.tensors], result)
+            for batch, result in zip(self.slice_batches, results, strict=True)
+        ]
+        run_jobs(jobs, self.shard.thread_count)
+        reduction = Reduction([[self._narrow_statistics(result)] for result in results], self._combine_statistics)
         return _unpack_statistics(self.shard.collective.run_reduction(reduction)[0])
 
     def compute_sliced_sketches(
@@ -134,11 +146,11 @@ class UpdateBatch:
         floors = _broadcast_factors(contributor_floor, (len(self.layout.names),))
         merged = np.zeros(self.shard.size, np.float32)
 
-        def merge_slice(batch: SliceBatch, values: FloatArray) -> None:
+        def merge_slice(batch: SliceBatch, values: FloatArray) -> Job:
             tensors = batch.model_slice.tensors
-            batch.merge_updates([field[:, tensors] for field in fields], floors[tensors], values)
+            return batch.merge_updates([field[:, tensors] for field in fields], floors[tensors], values)
 
-        self.shard.map_in_threads(merge_slice, self.slice_batches, self.shard.split_values(merged))
+        run_jobs(list(map(merge_slice, self.slice_batches, self.shard.split_values(merged))), self.shard.thread_count)
         return merged
 
     def clip_rare_entries(
@@ -159,12 +171,12 @@ class UpdateBatch:
         scale_table, limit_table = self._broadcast_table(scales), self._broadcast_table(limits)
         deviations = _broadcast_factors(max_deviations, (len(self.layout.names),))
 
-        def clip_slice(batch: SliceBatch, values: FloatArray) -> None:
+        def clip_slice(batch: SliceBatch, values: FloatArray) -> Job:
             tensors = batch.model_slice.tensors
             tables = scale_table[:, tensors], limit_table[:, tensors]
-            batch.clip_rare_entries(*tables, max_contributor_count, group_count, deviations[tensors], values)
+            return batch.clip_rare_entries(*tables, max_contributor_count, group_count, deviations[tensors], values)
 
-        self.shard.map_in_threads(clip_slice, self.slice_batches, self.shard.split_values(merged))
+        run_jobs(list(map(clip_slice, self.slice_batches, self.shard.split_values(merged))), self.shard.thread_count)
 
     def _broadcast_table(self, values: ArrayLike) -> Table:
         return _broadcast_factors(values, (self.update_count, len(self.layout.names)))
@@ -187,23 +199,22 @@ def scan_payloads(shard: Shard, payloads: Sequence[Payload]) -> list[SliceBatch]
     layout = shard.layout
     if not shard.slices:
         return []
-    whole_payloads = [b"" if isinstance(payload, Mapping) else _check_header(layout, payload) for payload in payloads]
-    whole = SliceBatch(layout, create_slices(layout, 1)[0], list(filter(len, whole_payloads)), shard.thread_count)
-    whole.index_blocks()
-    whole_rows = np.flatnonzero([len(payload) for payload in whole_payloads])
-
-    def scan_slice(slice_index: int) -> SliceBatch:
-        model_slice, thread_count = shard.all_slices[slice_index], max(1, shard.thread_count // len(shard.slices))
-        pieces = [
-            _check_header(layout, payload[slice_index]) if isinstance(payload, Mapping) else b"" for payload in payloads
-        ]
-        batch = SliceBatch(layout, model_slice, pieces, thread_count)
-        batch.index_blocks()
-        batch.insert_updates(whole_rows, whole)
-        batch.scan_blocks()
-        return batch
-
-    return shard.map_in_threads(scan_slice, shard.collective.held_slices)
+    piece_maps = [payload if isinstance(payload, Mapping) else None for payload in payloads]
+    batches, thread_count = [], max(1, shard.thread_count // len(shard.slices))
+    for index in shard.collective.held_slices:
+        pieces = [b"" if piece_map is None else piece_map[index] for piece_map in piece_maps]
+        batches.append(SliceBatch(layout, shard.all_slices[index], pieces, thread_count))
+    whole_payloads = [payload for payload in payloads if not isinstance(payload, Mapping)]
+    if len(whole_payloads) < len(payloads):
+        run_jobs([batch.index_blocks() for batch in batches], shard.thread_count)
+    if whole_payloads:
+        whole = SliceBatch(layout, create_slices(layout, 1)[0], whole_payloads, shard.thread_count)
+        run_jobs([whole.index_blocks()], shard.thread_count)
+        whole_rows = np.flatnonzero([piece_map is None for piece_map in piece_maps])
+        for batch in batches:
+            batch.insert_updates(whole_rows, whole)
+    run_jobs([batch.scan_blocks() for batch in batches], shard.thread_count)
+    return batches
 
 
 def sketch_slices(
@@ -211,32 +222,47 @@ def sketch_slices(
 ) -> list[SlicedSketches]:
     """Like `UpdateBatch.compute_sliced_sketches`, for the result of `scan_payloads`. It needs no exchange."""
     slice_widths = np.minimum(np.broadcast_to(widths, len(seeds)), 1 << (shard.layout.size - 1).bit_length())
-
-    def sketch_slice(batch: SliceBatch) -> list[Sketches]:
-        tensors = batch.model_slice.tensors
-        return batch.compute_sketches(seeds, scales[:, tensors], limits[:, tensors], slice_widths)
-
-    by_slice = shard.map_in_threads(sketch_slice, batches)
-    return [
-        SlicedSketches(shard, [sketches[index] for sketches in by_slice], width)
-        for index, width in enumerate(slice_widths.tolist())
-    ]
+    hashes = np.column_stack([[np.frombuffer(blake3(seed).digest(8), "<u4") for seed in seeds], slice_widths])
+    update_count, shape = len(scales), (len(batches), len(seeds), len(scales))
+    rows = allocate_rows((len(batches), update_count * int(slice_widths.sum())))
+    units, squares, jobs = np.empty(shape), np.empty(shape, np.int32), []
+    for index, batch in enumerate(batches):
+        tensors, results = batch.model_slice.tensors, (rows[index], units[index], squares[index])
+        jobs.append(batch.sketch_updates(hashes.astype(np.uint32), scales[:, tensors], limits[:, tensors], *results))
+    run_jobs(jobs, shard.thread_count)
+    squared_norms, sketches = squares * np.square(units), []
+    for index, hash_rows in enumerate(np.split(rows, update_count * np.cumsum(slice_widths[:-1]), axis=1)):
+        width = int(slice_widths[index])
+        parts = list(map(Sketches, hash_rows.reshape(len(batches), update_count, width), units[:, index]))
+        sketches.append(SlicedSketches(shard, parts, width, list(squared_norms[:, index])))
+    return sketches
 
 
 def sketch_delta(shard: Shard, delta: bytes, seed: bytes, scales: ArrayLike, width: int) -> SlicedSketches:
     """`delta` is valid or empty, and `scales` broadcast to [T]."""
     shape = (1, len(shard.layout.names))
     tables = _broadcast_factors(scales, shape), _broadcast_factors(math.inf, shape)
-    return sketch_slices(shard, scan_payloads(shard, [delta]), [seed], *tables, width)[0]
+    return sketch_slices(shard, _scan_delta(shard, delta), [seed], *tables, width)[0]
 
 
-def _check_header(layout: Layout, payload: Buffer) -> Buffer:
-    """Return `payload`, or b"" if its header is invalid."""
-    try:
-        check_header(layout, payload)
-    except RefusalError:
-        return b""
-    return payload
+def decode_delta(shard: Shard, delta: bytes) -> tuple[NDArray[np.intp], FloatArray]:
+    """Return the entries of `delta` that lie in the shard, with indices into the shard's values.
+
+    `delta` is valid or empty. If the shard is compact, it is the argument of `UpdateBatch.compact_shard`.
+    """
+    batches = _scan_delta(shard, delta)
+    counts = np.array([batch.entry_counts.sum() for batch in batches], np.intp)
+    indices, values, ends = np.empty(counts.sum(), np.uint32), np.empty(counts.sum(), np.float32), np.cumsum(counts)
+    jobs = map(SliceBatch.decode_updates, batches, shard.slices, np.split(indices, ends), np.split(values, ends))
+    run_jobs(list(jobs), shard.thread_count)
+    sizes = np.array([model_slice.size for model_slice in shard.slices], np.intp)
+    return indices + np.repeat(np.cumsum(sizes) - sizes, counts), values
+
+
+@functools.lru_cache(maxsize=1)
+def _scan_delta(shard: Shard, delta: bytes) -> list[SliceBatch]:
+    """A step reads its parent's delta four times."""
+    return scan_payloads(shard, [delta])
 
 
 def _broadcast_factors(values: ArrayLike, shape: tuple[int, ...]) -> Table:

@@ -14,6 +14,7 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.similarity import REFERENCE_ROW_COUNT, Comparison
 from volary.aggregation.sketches import Sketches, SlicedSketches
 from volary.aggregation.state import Reference
+from volary.codec import _native
 
 GROUP_COUNT = REFERENCE_ROW_COUNT
 """Of banks. An update is compared with the mean of the other groups, since its own noise would pass as a response."""
@@ -51,16 +52,17 @@ def add_reference(
     if references and REFERENCE_COUNT * (arrivals.clock - references[-1].clock) < arrivals.round_length:
         return references
     sketches, groups = comparison.fixed_sketches, comparison.banks % GROUP_COUNT
-    is_other_group, shard = np.not_equal.outer(np.arange(GROUP_COUNT), groups), sketches.shard
+    shard = sketches.shard
 
     def compute_signs(part: Sketches) -> Sketches:
         coefficients = divide_or_zero(_COEFFICIENT_SCALE * votes * part.units, comparison.fixed_norms)
         # Only a row of zeros can have a unit above the norm.
-        integers = np.minimum(coefficients, _COEFFICIENT_SCALE).astype(np.int64)
-        sums = np.einsum("gk,kw->gw", is_other_group * integers, part.rows)
-        return Sketches((sums > 0).astype(np.int16) * 2 - 1, np.ones(GROUP_COUNT))
+        integers = np.minimum(coefficients, _COEFFICIENT_SCALE).astype(np.int32)
+        sums = np.zeros((GROUP_COUNT, sketches.width), np.int64)
+        _native.sum_rows(part.rows, integers, groups.astype(np.uint32), sketches.width, sums)
+        return Sketches((sums.sum(axis=0) > sums).astype(np.int16) * 2 - 1, np.ones(GROUP_COUNT))
 
-    signs = SlicedSketches(shard, shard.map_in_threads(compute_signs, sketches.parts), sketches.width)
+    signs = SlicedSketches(shard, list(map(compute_signs, sketches.parts)), sketches.width)
     get_cosines = sketches.submit_cosines(signs)
     partials = [[np.packbits(part.rows > 0, axis=1)] for part in signs.parts]
     (packed,) = shard.collective.run_reduction(Reduction(partials, lambda partials: [np.array(partials)]))

@@ -1,23 +1,29 @@
 """The coordinates that one participant of a step holds.
 
-A rule's vectors have only the shard's values: those of each held slice in turn. With one slice, that is the flat model.
+A rule's vectors have only the shard's values: those of each held slice in turn. With one slice, that is the flat model,
+unless the slice is compact.
 """
 
+import functools
+import math
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate
-from typing import Any, TypeVar
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.aggregation.arithmetic import Table
 from volary.aggregation.exchange import Arrays, Collective, Exchange, Reduction
+from volary.aggregation.threads import Job, map_in_threads, run_jobs
+from volary.codec import _native
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.slicing import Slice, create_slices
-from volary.codec.sparse import decode_sparse
-from volary.protocol.encoding import Buffer
 
 R = TypeVar("R")
+
+_CHUNK_BLOCK_COUNT = 2
+"""Of one part. A chunk's values are rounded together, so that its sums are exact."""
 
 
 class Shard:
@@ -27,8 +33,12 @@ class Shard:
         self.layout, self.slice_count, self.thread_count = layout, slice_count, thread_count
         self.collective = Collective(slice_count, exchange)
         self.all_slices = create_slices(layout, slice_count)
-        self.slices = [self.all_slices[index] for index in self.collective.held_slices]
-        self._offsets = (0, *accumulate(model_slice.size for model_slice in self.slices))
+        self.set_slices([self.all_slices[index] for index in self.collective.held_slices])
+
+    def set_slices(self, slices: Sequence[Slice]) -> None:
+        """`slices` are the held ones, each whole or compact. Earlier vectors of values become invalid."""
+        self.slices = slices
+        self._offsets = (0, *accumulate(model_slice.size for model_slice in slices))
         self.size = self._offsets[-1]
 
     def split_values(self, values: FloatArray) -> list[FloatArray]:
@@ -43,39 +53,60 @@ class Shard:
             for part in model_slice.parts
         ]
 
-    def sum_by_tensor(
-        self, function: Callable[[FloatArray], Sequence[float]], values: FloatArray, result_count: int
-    ) -> NDArray[np.float64]:
-        """Return [result, tensor]: the `result_count` results of `function`, summed over all parts of each tensor."""
+    def update_parts(self, function: Callable[[int, FloatArray], object], values: FloatArray) -> None:
+        """Call `function` in threads with a tensor index and a view, on disjoint ranges that cover all `values`."""
 
-        def measure_slice(model_slice: Slice, slice_values: FloatArray) -> Arrays:
-            return [np.array([function(slice_values[part.values]) for part in model_slice.parts])]
+        def create_job(tensor: int, part: FloatArray) -> Job:
+            return Job(lambda start, stop: function(tensor, part[start:stop]), len(part), len(part) // 2)
+
+        run_jobs([create_job(*part) for part in self.list_parts(values)], self.thread_count)
+
+    def measure_tensors(self, values: FloatArray) -> Table:
+        """Return two rows: each tensor's absolute sum and its squared norm. This costs an exchange."""
+        chunk_lists = [_list_chunks(self.all_slices[index]) for index in self.collective.held_slices]
+        chunk_sums = [np.empty((len(chunks.lengths), 2)) for chunks in chunk_lists]
+
+        def create_job(model_slice: Slice, values: FloatArray, chunks: _Chunks, sums: Table) -> Job:
+            offsets = model_slice.value_offsets[chunks.first_blocks]
+            table = np.column_stack([offsets[:-1], offsets[1:], chunks.lengths])
+            return Job(
+                lambda start, stop: _native.measure_chunks(values, table[start:stop], sums[start:stop]),
+                len(table),
+                len(values) // 2,
+            )
 
         def combine(partials: Sequence[Arrays]) -> Arrays:
-            sums = np.zeros((result_count, len(self.layout.names)))
+            sums = np.zeros((2, len(self.layout.names)))
             for model_slice, (results,) in zip(self.all_slices, partials, strict=True):
                 sums[:, model_slice.tensors] += results.T
             return [sums]
 
-        partials = self.map_in_threads(measure_slice, self.slices, self.split_values(values))
+        jobs = map(create_job, self.slices, self.split_values(values), chunk_lists, chunk_sums)
+        run_jobs(list(jobs), self.thread_count)
+        partials = [
+            [np.array([list(map(math.fsum, sums[start:stop].T.tolist())) for start, stop in pairwise(chunks.firsts)])]
+            for chunks, sums in zip(chunk_lists, chunk_sums, strict=True)
+        ]
         return self.collective.run_reduction(Reduction(partials, combine))[0]
-
-    def decode_payload(self, payload: Buffer) -> tuple[NDArray[np.integer[Any]], FloatArray]:
-        """Return the entries of a whole `payload` that lie in the shard, with indices into the shard's values."""
-        indices, values = decode_sparse(self.layout, payload)
-        if self.slice_count == 1 and self.slices:
-            return indices, values
-        block_starts, block_offsets = np.full(self.layout.block_count, -self.layout.size), self.layout.block_offsets
-        for model_slice, offset in zip(self.slices, self._offsets, strict=False):
-            block_starts[model_slice.blocks] = offset + model_slice.value_offsets[:-1].astype(np.int64)
-        held_indices = indices + np.repeat(
-            block_starts - block_offsets[:-1], np.diff(np.searchsorted(indices, block_offsets))
-        )
-        return held_indices[held_indices >= 0], values[held_indices >= 0]
 
     def map_in_threads(self, function: Callable[..., R], *arguments: Iterable[Any]) -> list[R]:
         """`function` must not use the collective, whose calls have a fixed order."""
-        if self.thread_count == 1:
-            return list(map(function, *arguments))
-        with ThreadPoolExecutor(self.thread_count) as executor:
-            return list(executor.map(function, *arguments))
+        return map_in_threads(function, arguments, self.thread_count)
+
+
+class _Chunks(NamedTuple):
+    first_blocks: NDArray[np.intp]
+    """Of each chunk within the slice, followed by the number of blocks."""
+    lengths: NDArray[np.uint32]
+    firsts: list[int]
+    """Each part's first chunk, followed by the number of chunks."""
+
+
+@functools.lru_cache(maxsize=256)
+def _list_chunks(model_slice: Slice) -> _Chunks:
+    block_parts = model_slice.block_table[:, 1]
+    positions = np.arange(len(block_parts)) - np.searchsorted(block_parts, block_parts)
+    starts = np.flatnonzero(positions % _CHUNK_BLOCK_COUNT == 0)
+    first_blocks = np.append(starts, len(block_parts))
+    firsts = np.searchsorted(block_parts[starts], np.arange(len(model_slice.parts) + 1))
+    return _Chunks(first_blocks, np.diff(model_slice.value_offsets[first_blocks]), firsts.tolist())

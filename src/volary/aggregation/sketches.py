@@ -1,7 +1,8 @@
 """Count sketches of updates, and their cosines."""
 
+import math
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,9 +10,20 @@ from numpy.typing import NDArray
 from volary.aggregation.arithmetic import Table, divide_or_zero, sum_in_order
 from volary.aggregation.exchange import Arrays, Reduction
 from volary.aggregation.shard import Shard
+from volary.aggregation.threads import Job, run_jobs
 from volary.codec import _native
 
 _COSINE_UNIT = 2**15 - 1
+"""As in native/tables.h."""
+_CACHE_LINE_SIZE = 64
+_PRODUCTS_PER_NANOSECOND = 128
+
+
+def allocate_rows(shape: tuple[int, ...]) -> NDArray[np.int16]:
+    """Return an uninitialized array at the start of a cache line, so that no vector load spans two lines."""
+    size = 2 * math.prod(shape)
+    memory = np.empty(size + _CACHE_LINE_SIZE, np.uint8)
+    return memory[-memory.ctypes.data % _CACHE_LINE_SIZE :][:size].view(np.int16).reshape(shape)
 
 
 class Sketches(NamedTuple):
@@ -25,7 +37,8 @@ class Sketches(NamedTuple):
     units: Table
 
     def select_rows(self, indices: NDArray[np.intp]) -> "Sketches":
-        return Sketches(self.rows[indices], self.units[indices])
+        rows = allocate_rows((len(indices), self.rows.shape[1]))
+        return Sketches(np.take(self.rows, indices, axis=0, out=rows, mode="clip"), self.units[indices])
 
     def compute_products(self, other: "Sketches") -> Table:
         """Return the dot product of each update of `self` with each update of `other`."""
@@ -41,13 +54,16 @@ class Sketches(NamedTuple):
 class SlicedSketches:
     """An update's sketch is the concatenation of one sketch per slice, which never leaves that slice's holder."""
 
-    def __init__(self, shard: Shard, parts: Sequence[Sketches], width: int) -> None:
-        """`parts` has the sketches of each held slice, with `width` columns."""
+    def __init__(
+        self, shard: Shard, parts: Sequence[Sketches], width: int, squared_norms: Sequence[Table] | None = None
+    ) -> None:
+        """`parts` has the sketches of each held slice, with `width` columns. `squared_norms` are theirs, if known."""
         self.shard, self.parts, self.width = shard, parts, width
-        self._squared_norms = shard.map_in_threads(Sketches.compute_squared_norms, parts)
+        self._squared_norms = squared_norms or [part.compute_squared_norms() for part in parts]
 
     def select_rows(self, indices: NDArray[np.intp]) -> Self:
-        return type(self)(self.shard, [part.select_rows(indices) for part in self.parts], self.width)
+        parts = self.shard.map_in_threads(lambda part: part.select_rows(indices), self.parts)
+        return type(self)(self.shard, parts, self.width, [norms[indices] for norms in self._squared_norms])
 
     def unpack_signs(self, signs: bytes, row_count: int) -> Self:
         """Return sketches of the same width whose entries are 1 or -1. `signs` are bits, by slice and then by row."""
@@ -69,16 +85,24 @@ class SlicedSketches:
 
         Everything that is submitted before the first such function is called shares one exchange.
         """
+        is_rounded = self.shard.slice_count > 1
 
-        def compare_slice(position: int) -> Arrays:
-            left, right = self._squared_norms[position], other._squared_norms[position]
-            products = self.parts[position].compute_products(other.parts[position])
-            cosines = divide_or_zero(products, np.outer(np.sqrt(left), np.sqrt(right)))
-            if self.shard.slice_count == 1:
-                return [cosines]
-            return [np.rint(cosines * _COSINE_UNIT).astype(np.int16), left, right]
+        def prepare_slice(position: int) -> tuple[Job, Arrays]:
+            squared_norms = self._squared_norms[position], other._squared_norms[position]
+            (rows, units), norms = self.parts[position], np.sqrt(squared_norms[0])
+            right = (*other.parts[position], np.sqrt(squared_norms[1]))
+            cosines: NDArray[Any] = np.empty((len(rows), len(right[0])), np.int16 if is_rounded else np.float64)
 
-        partials = self.shard.map_in_threads(compare_slice, range(len(self.parts)))
+            def compare_range(start: int, stop: int) -> None:
+                left = rows[start:stop], units[start:stop], norms[start:stop]
+                _native.compare_rows(left, right, self.width, is_rounded, cosines[start:stop])
+
+            cost = rows.size // 8 + cosines.size * self.width // _PRODUCTS_PER_NANOSECOND
+            return Job(compare_range, len(rows), cost), [cosines, *squared_norms] if is_rounded else [cosines]
+
+        prepared = list(map(prepare_slice, range(len(self.parts))))
+        run_jobs([job for job, _ in prepared], self.shard.thread_count)
+        partials = [partial for _, partial in prepared]
         get_result = self.shard.collective.submit_reduction(Reduction(partials, _combine_cosines))
         return lambda: np.asarray(get_result()[0], np.float64)
 
@@ -93,17 +117,17 @@ def submit_slice_sum(shard: Shard, partials: Sequence[Arrays]) -> Callable[[], T
     return lambda: get_result()[0]
 
 
-def _combine_norms(squared_norms: Sequence[Table]) -> Table:
+def _combine_norms(squared_norms: Sequence[Table] | Table) -> Table:
     return np.sqrt(sum_in_order(np.array(squared_norms), axis=0))
 
 
 def _combine_cosines(partials: Sequence[Arrays]) -> Arrays:
     if len(partials) == 1:
         return partials[0]
-    left_norms, right_norms = (_combine_norms([partial[index] for partial in partials]) for index in (1, 2))
-    cosines = np.zeros((len(left_norms), len(right_norms)), np.float32)
-    for slice_cosines, left, right in partials:
-        terms = slice_cosines * divide_or_zero(np.sqrt(left) / _COSINE_UNIT, left_norms).astype(np.float32)[:, None]
-        terms *= divide_or_zero(np.sqrt(right), right_norms).astype(np.float32)
-        cosines += terms
+    left, right = (np.array([partial[index] for partial in partials]) for index in (1, 2))
+    left_factors = divide_or_zero(np.sqrt(left) / _COSINE_UNIT, _combine_norms(left)).astype(np.float32)
+    right_factors = divide_or_zero(np.sqrt(right), _combine_norms(right)).astype(np.float32)
+    cosines = np.zeros((left.shape[1], right.shape[1]), np.float32)
+    for (slice_cosines, *_), *factors in zip(partials, left_factors, right_factors, strict=True):
+        _native.add_cosines(slice_cosines, factors[0], factors[1], cosines)
     return [cosines]

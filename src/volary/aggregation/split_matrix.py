@@ -28,11 +28,11 @@ class SplitMatrix:
         self._parts = {
             index: part for index, each in enumerate(shard.all_slices) for part in each.parts if part.tensor == tensor
         }
-        held = zip(shard.collective.held_slices, shard.split_values(values), strict=True)
         self._held_parts = {
-            position: (self._parts[index], slice_values[self._parts[index].values])
-            for position, (index, slice_values) in enumerate(held)
-            if index in self._parts
+            position: (part, slice_values[part.values])
+            for position, slice_values in enumerate(shard.split_values(values))
+            for part in shard.slices[position].parts
+            if part.tensor == tensor
         }
         self._rounded = {position: self._round_part(*held) for position, held in self._held_parts.items()}
 

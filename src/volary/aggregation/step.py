@@ -137,6 +137,9 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
     rebased_versions = np.array(
         [inputs.rebased_versions.get(entry.update_id, entry.base_version) for entry in entries], np.float64
     )
+    parent_delta = _read_parent_delta(inputs)
+    if isinstance(rule, SlicedRule):
+        batch.compact_shard(parent_delta)
     rebased_count = int((rebased_versions >= base_versions).sum())
     rule_input = RuleInput(
         batch=batch,
@@ -147,7 +150,7 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         state=inputs.parent_record.rule_state,
         record_counts=inputs.roster.get_record_counts(),
         parent_lookahead=inputs.parent.lookahead or 0.0,
-        parent_delta=_read_parent_delta(inputs),
+        parent_delta=parent_delta,
         is_private=bool(inputs.roster.privacy),
         is_upgrading=not inputs.roster.requires_certificates,
         lookahead_share=min(1.0, rebased_count / max(1, len(entries) - inputs.seal.max_byzantine_count)),

@@ -14,8 +14,11 @@ _Floats: TypeAlias = NDArray[np.float32]
 _Indices: TypeAlias = NDArray[np.uint32]
 _Rows: TypeAlias = NDArray[np.int16]
 _Table: TypeAlias = NDArray[np.float64]
-_Batch: TypeAlias = tuple[_Indices, _Indices, int, tuple[Buffer, ...], _Indices, int, int]
-"""(block_offsets, blocks, tensor_count, payloads, positions, start, stop); see native/batch.h."""
+_Batch: TypeAlias = tuple[_Indices, _Indices, int, tuple[Buffer, ...], _Indices, NDArray[np.uint16] | None, int, int]
+"""(block_offsets, blocks, tensor_count, payloads, positions, spans, start, stop); see native/batch.h."""
+_Flags: TypeAlias = NDArray[np.bool_]
+_Sketches: TypeAlias = tuple[_Rows, _Table, _Table]
+"""(rows, units, norms); see Rows in native/tables.h."""
 
 def check_payload(block_offsets: _Indices, payload: Buffer, /) -> tuple[int, int]:
     """Return the status and the entry count of the blocks between header and trailer."""
@@ -89,17 +92,19 @@ def encode_body(
 ) -> bytes:
     """Return the blocks and the trailer."""
 
-def index_updates(batch: _Batch, entry_counts: NDArray[np.uint16], is_valid: NDArray[np.bool_], /) -> None:
+def index_updates(batch: _Batch, header: bytes, entry_counts: NDArray[np.uint16], is_valid: _Flags, /) -> None:
     """Read the block headers of updates start to stop, and fill their rows of positions, entry_counts and is_valid."""
 
 def decode_updates(batch: _Batch, indices: _Indices, values: _Floats, /) -> None: ...
-def scan_updates(batch: _Batch, statistics: _Table, is_valid: NDArray[np.bool_], /) -> None:
+def scan_updates(batch: _Batch, statistics: _Table, is_valid: _Flags, is_marked: _Flags, marks: _Flags, /) -> None:
     """Decode the valid updates among start to stop, fill their statistics, and clear is_valid on a malformed block."""
 
 def measure_updates(batch: _Batch, transforms: _Table, statistics: _Table, /) -> None:
     """Add the statistics of the clipped, unscaled values of each tensor whose scale is positive."""
 
-def sketch_updates(batch: _Batch, transforms: _Table, hashes: _Indices, rows: _Rows, units: _Table, /) -> None:
+def sketch_updates(
+    batch: _Batch, transforms: _Table, hashes: _Indices, rows: _Rows, units: _Table, squares: NDArray[np.int32], /
+) -> None:
     """Each row of `hashes` is (column key, sign key, width)."""
 
 def merge_updates(batch: _Batch, transforms: _Table, floors: _Table, merged: _Floats, /) -> None:
@@ -111,3 +116,18 @@ def clip_rare_entries(
     """Clip the rare entries in blocks start to stop of `merged`."""
 
 def multiply_rows(left: _Rows, right: _Rows, width: int, products: NDArray[np.int32], /) -> None: ...
+def compare_rows(left: _Sketches, right: _Sketches, width: int, is_rounded: bool, cosines: _Rows | _Table, /) -> None:
+    """`cosines` is int16 if `is_rounded`."""
+
+def add_cosines(cosines: _Rows, left_factors: _Floats, right_factors: _Floats, sums: _Floats, /) -> None: ...
+def sum_rows(
+    rows: _Rows, coefficients: NDArray[np.int32], groups: _Indices, width: int, sums: NDArray[np.int64], /
+) -> None: ...
+def measure_chunks(values: _Floats, chunks: _Indices, sums: _Table, /) -> None:
+    """For each row (start, stop, term_count) of `chunks`, write the absolute sum and the squared norm."""
+
+def encode_sort_keys(values: _Table, width: int, keys: NDArray[np.uint64], /) -> None: ...
+def compute_trimmed_means(
+    values: _Table, weights: _Table, sorted_keys: NDArray[np.uint64], width: int, trimmed_share: float, means: _Table, /
+) -> None:
+    """`sorted_keys` is the result of `encode_sort_keys` with each row sorted, and is overwritten."""

@@ -15,7 +15,6 @@ from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
-from volary.aggregation.matrices import round_operand
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
 from volary.aggregation.rule8.filter.rare_entries import bound_rare_entries
 from volary.aggregation.shard import Shard
@@ -49,8 +48,6 @@ DEFAULT_RECORD_COUNT = 10_000_000
 """Of each trainer, if the roster declares no count. Too low a value costs far more than too high a value."""
 MAX_MEDIAN_AGE = 0.6
 """In rounds. The amplitude of an oscillation is the rate times the delay, so the rate falls beyond this age."""
-
-_CHUNK_SIZE = 2**16
 
 
 class Schedule(NamedTuple):
@@ -86,11 +83,10 @@ def compute_step(
     limits = {index: row_limits[index] / math.sqrt(min(shape)) for index, shape in tables.items()}
     # Clipping for the expected rescaling leaves the norm to the other rows, without a second exchange of norms.
     _clip_entries(batch.shard, step, limits, 1 / min(math.sqrt(batch.update_count), max_rescaling))
-    absolute_sums, squared_norms = batch.shard.sum_by_tensor(_measure_values, step, 2)
+    absolute_sums, squared_norms = batch.shard.measure_tensors(step)
     factors = np.minimum(divide_or_zero(mean_norms, np.sqrt(squared_norms)), max_rescaling)
     factors[list(tables)] *= table_factor
-    for tensor, values in batch.shard.list_parts(step):
-        values *= np.float32(factors[tensor])
+    batch.shard.update_parts(lambda tensor, values: np.multiply(values, np.float32(factors[tensor]), out=values), step)
     _clip_entries(batch.shard, step, limits, table_factor)
     total = sum_in_order(factors * absolute_sums)
     return step, float(divide_or_zero(total * total, sum_in_order(factors * factors * squared_norms)))
@@ -121,15 +117,10 @@ def _compute_row_limits(norms: Table, elapsed_rounds: float) -> Table:
 
 def _clip_entries(shard: Shard, step: FloatArray, limits: Mapping[int, float], factor: float) -> None:
     """Clip the magnitudes in place to `factor` times `limits`, which are by tensor index."""
-    for tensor, values in shard.list_parts(step):
+
+    def clip_values(tensor: int, values: FloatArray) -> None:
         if tensor in limits:
             limit = np.float32(factor * limits[tensor])
-            np.clip(values, -limit, limit, out=values)
+            values.clip(-limit, limit, out=values)
 
-
-def _measure_values(values: FloatArray) -> tuple[float, float]:
-    """Return the absolute sum and the squared norm. Each chunk's sums are exact, in any order of additions."""
-    chunks = (values[start : start + _CHUNK_SIZE] for start in range(0, len(values), _CHUNK_SIZE))
-    rounded_chunks = (np.abs(round_operand(chunk, len(chunk))) for chunk in chunks)
-    absolute_sums, squares = zip(*((chunk.sum(), chunk @ chunk) for chunk in rounded_chunks), strict=True)
-    return math.fsum(absolute_sums), math.fsum(squares)
+    shard.update_parts(clip_values, step)

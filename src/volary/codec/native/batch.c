@@ -1,4 +1,5 @@
 #include "batch.h"
+#include "tables.h"
 
 #include <math.h>
 #include <stdlib.h>
@@ -103,14 +104,15 @@ INLINE bool index_block(Batch batch, Cursor *cursor, uint16_t *entry_counts, uin
 
 /* Each header gives the address of the next, so several payloads are read in turn to overlap their cache misses.
  * The results of an invalid update are incomplete, here and in scan_updates. */
-void index_updates(Batch batch, uint16_t *entry_counts, uint8_t *is_valid) {
+void index_updates(Batch batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid) {
     enum { CURSOR_COUNT = 16 };
     Cursor cursors[CURSOR_COUNT];
     for (size_t update = batch.start, count = 0; update < batch.stop || count;) {
         for (; update < batch.stop && count < CURSOR_COUNT; update++) {
             Payload payload = batch.payloads[update];
             is_valid[update] = false;
-            if (payload.size >= HEADER_SIZE + TRAILER_SIZE && payload.size <= UINT32_MAX)
+            if (payload.size >= HEADER_SIZE + TRAILER_SIZE && payload.size <= UINT32_MAX &&
+                !memcmp(payload.data, header, HEADER_SIZE))
                 cursors[count++] = (Cursor){open_payload(payload.data, payload.size), 0, update, 0};
         }
         for (size_t i = count; i--;)
@@ -118,17 +120,57 @@ void index_updates(Batch batch, uint16_t *entry_counts, uint8_t *is_valid) {
     }
 }
 
-DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid) {
+/* Threads may set the same mark. */
+INLINE void mark_spans(const uint32_t *offsets, size_t count, uint8_t *marks) {
+#pragma GCC unroll 4
+    for (size_t i = 0; i < count; i++) {
+        uint8_t *mark = marks + offsets[i] / SPAN_SIZE;
+        __atomic_store_n(mark, 1, __ATOMIC_RELAXED);
+    }
+}
+
+/* In each block with `is_marked`, this sets `marks`, which is [block][span], for the spans that have an entry. */
+DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid,
+                             const uint8_t *is_marked, uint8_t *marks) {
     for (size_t update = batch.start; update < batch.stop; update++)
         for (size_t index = 0; index < batch.block_count && is_valid[update]; index++) {
             Block block;
             if (!find_block(batch, update, index, &block)) continue;
             prefetch_successor(batch, update, index, &block);
             is_valid[update] = decode_entries(&block, &workspace->entries) == STATUS_OK;
+            if (!is_valid[update]) break;
             Statistics *row = statistics + update * batch.tensor_count;
-            if (is_valid[update])
-                measure_block(&block, block.top, workspace->entries.values, row + batch.blocks[index].tensor);
+            measure_block(&block, block.top, workspace->entries.values, row + batch.blocks[index].tensor);
+            if (is_marked[index])
+                mark_spans(workspace->entries.offsets, block.count, marks + index * BLOCK_SPAN_COUNT);
         }
+}
+
+/* A block's results, as `count` runs of `length` consecutive coordinates. */
+typedef struct {
+    const uint16_t *spans; /* of each run; NULL for the whole block as one run */
+    size_t count, length;
+} Runs;
+
+INLINE Runs get_runs(Batch batch, size_t block_index) {
+    size_t length = get_block_length(batch, block_index), start = batch.blocks[block_index].value_offset;
+    size_t size = batch.spans ? get_value_stop(batch, block_index) - start : length;
+    return size >= length ? (Runs){NULL, 1, length}
+                          : (Runs){batch.spans + start / SPAN_SIZE, size / SPAN_SIZE, SPAN_SIZE};
+}
+
+INLINE size_t get_run_start(Runs runs, size_t run) {
+    return runs.spans ? runs.spans[run] % BLOCK_SPAN_COUNT * SPAN_SIZE : 0;
+}
+
+/* Turn offsets within the block into offsets within its results. Return false if those omit one. */
+INLINE bool convert_offsets(Runs runs, uint32_t *offsets, size_t count) {
+    for (size_t i = 0, run = 0; runs.spans && i < count; i++) {
+        while (run < runs.count && runs.spans[run] < offsets[i] / SPAN_SIZE) run++;
+        if (run == runs.count || runs.spans[run] != offsets[i] / SPAN_SIZE) return false;
+        offsets[i] = (uint32_t)run * SPAN_SIZE + offsets[i] % SPAN_SIZE;
+    }
+    return true;
 }
 
 /* Write the `count` entries of all updates, by update. */
@@ -138,6 +180,8 @@ DISPATCHED Status decode_updates(Batch batch, Workspace *workspace, uint32_t *in
             Block block;
             if (!find_block(batch, update, index, &block)) continue;
             if (block.count > count || decode_entries(&block, &workspace->entries)) return STATUS_MALFORMED;
+            if (!convert_offsets(get_runs(batch, index), workspace->entries.offsets, block.count))
+                return STATUS_MALFORMED;
             for (size_t i = 0; i < block.count; i++)
                 indices[i] = batch.blocks[index].value_offset + workspace->entries.offsets[i];
             memcpy(values, workspace->entries.values, block.count * sizeof *values);
@@ -193,12 +237,15 @@ INLINE void sketch_block(const Entries *entries, size_t count, uint32_t first_in
 }
 
 /* Write `sums` as integers with a norm below 2^15, and return their unit, a power of two. */
-INLINE double write_sketch(const uint32_t *sums, size_t width, int16_t *row) {
+INLINE double write_sketch(const uint32_t *sums, size_t width, int16_t *row, int32_t *squared_norm) {
     uint64_t squares = 0;
     for (size_t i = 0; i < width; i++) squares += (uint64_t)((int64_t)(int32_t)sums[i] * (int32_t)sums[i]);
     double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
     float factor = (float)(1 / unit), rounder = 0x1.8p23f;
     for (size_t i = 0; i < width; i++) row[i] = (int16_t)((float)(int32_t)sums[i] * factor + rounder - rounder);
+    int32_t row_squares = 0;
+    for (size_t i = 0; i < width; i++) row_squares += row[i] * row[i];
+    *squared_norm = row_squares;
     return unit;
 }
 
@@ -225,8 +272,9 @@ DISPATCHED void sketch_updates(Batch batch, Workspace *workspace, const Transfor
         for (size_t i = 0, first_column = 0; i < sketches.count; first_column += sketches.hashes[i++].width) {
             size_t width = sketches.hashes[i].width;
             int16_t *row = sketches.rows + first_column * batch.update_count + update * width;
-            sketches.units[i * batch.update_count + update] =
-                write_sketch(workspace->sketch_sums + first_column, width, row);
+            size_t cell = i * batch.update_count + update;
+            sketches.units[cell] =
+                write_sketch(workspace->sketch_sums + first_column, width, row, sketches.squared_norms + cell);
         }
     }
 }
@@ -306,15 +354,27 @@ INLINE bool can_exceed_floor(const Contribution *contributions, size_t count, do
     return (float)sum * (float)count_unit > (float)floor;
 }
 
-/* Divide the sums by max(contributors, floor), and clear them for the next block. */
-INLINE void write_quotients(uint64_t *sums, size_t length, double unit, double count_unit, double floor,
-                            float *merged) {
-    float factor = (float)MIN(unit, 0x1p50), count_factor = (float)count_unit, min_count = (float)MAX(floor, 0x1p-20);
-    for (size_t i = 0; i < length; i++) {
-        float count = (float)get_high(sums[i]) * count_factor;
-        merged[i] = (float)get_low(sums[i]) / MAX(count, min_count) * factor;
-        sums[i] = 0;
-    }
+typedef struct {
+    float value_unit, count_unit, min_count;
+} Quotient;
+
+/* Divide `length` sums from `start` by max(contributors, floor), and clear them for the next block. */
+INLINE void write_quotients(Workspace *workspace, size_t start, size_t length, bool is_counting, Quotient quotient,
+                            float *restrict merged) {
+    uint64_t *pairs = workspace->merge_sums + start;
+    uint32_t *sums = workspace->plain_sums + start;
+    if (is_counting)
+        for (size_t i = 0; i < length; i++) {
+            float count = (float)get_high(pairs[i]) * quotient.count_unit;
+            merged[i] = (float)get_low(pairs[i]) / MAX(count, quotient.min_count) * quotient.value_unit;
+            pairs[i] = 0;
+        }
+    else
+        for (size_t i = 0; i < length; i++) {
+            float count = sums[i] & SIGN_BIT ? quotient.count_unit : 0; /* as get_high of the unsigned sum */
+            merged[i] = (float)(int32_t)sums[i] / MAX(count, quotient.min_count) * quotient.value_unit;
+            sums[i] = 0;
+        }
 }
 
 /* `merged` must be zero on entry. `floors` is indexed by tensor. */
@@ -327,7 +387,8 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
     for (size_t index = batch.start; index < batch.stop; index++) {
         size_t count = find_contributions(batch, index, transforms, contributions, &unit);
         if (!count) continue;
-        bool is_counting = can_exceed_floor(contributions, count, count_unit, floors[batch.blocks[index].tensor]);
+        double floor = floors[batch.blocks[index].tensor];
+        bool is_counting = can_exceed_floor(contributions, count, count_unit, floor);
         for (size_t i = 0; i < count; i++) {
             if (i + 2 < count) prefetch_streams(&contributions[i + 2].block);
             if (!decode_block(&contributions[i].block, &workspace->entries)) continue;
@@ -336,10 +397,12 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
             else
                 add_values(workspace, contributions + i, unit);
         }
-        if (!is_counting) /* Backwards, since the two arrays overlap. */
-            for (size_t i = contributions->block.length; i--;) workspace->merge_sums[i] = workspace->plain_sums[i];
-        write_quotients(workspace->merge_sums, contributions->block.length, unit, count_unit,
-                        floors[batch.blocks[index].tensor], merged + batch.blocks[index].value_offset);
+        Quotient quotient = {(float)MIN(unit, 0x1p50), (float)count_unit, (float)MAX(floor, 0x1p-20)};
+        Runs runs = get_runs(batch, index);
+        float *values = merged + batch.blocks[index].value_offset;
+        if (!runs.spans) write_quotients(workspace, 0, runs.length, is_counting, quotient, values);
+        for (size_t run = 0; runs.spans && run < runs.count; run++, values += SPAN_SIZE)
+            write_quotients(workspace, get_run_start(runs, run), SPAN_SIZE, is_counting, quotient, values);
     }
     free(contributions);
     return STATUS_OK;
@@ -363,17 +426,19 @@ INLINE bool add_extremes(Batch batch, size_t update, size_t block_index, const T
     return true;
 }
 
-INLINE void complete_group(Extremes *extremes, size_t length) {
-    for (size_t i = 0; i < length; i++) {
-        extremes[i].sum += extremes[i].maxima[0] - extremes[i].maxima[1];
-        extremes[i].maxima[0] = extremes[i].maxima[1] = 0;
+INLINE void complete_group(Workspace *workspace, Runs runs) {
+    for (size_t run = 0; run < runs.count; run++) {
+        Extremes *extremes = workspace->extremes + get_run_start(runs, run);
+        for (size_t i = 0; i < runs.length; i++) {
+            extremes[i].sum += extremes[i].maxima[0] - extremes[i].maxima[1];
+            extremes[i].maxima[0] = extremes[i].maxima[1] = 0;
+        }
     }
 }
 
 /* Sum the extremes of each group, which is an update's index modulo `group_count`. Return whether any has entries. */
 INLINE bool find_extremes(Batch batch, size_t block_index, const Transform *transforms, uint32_t group_count,
                           Workspace *workspace) {
-    size_t length = get_block_length(batch, block_index);
     bool has_entries = false;
     for (size_t group = 0; group < group_count; group++) {
         for (size_t update = group; update < batch.update_count; update += group_count) {
@@ -381,15 +446,9 @@ INLINE bool find_extremes(Batch batch, size_t block_index, const Transform *tran
             const Transform *transform = get_transform(batch, transforms, update, block_index);
             has_entries |= add_extremes(batch, update, block_index, transform, workspace);
         }
-        if (has_entries) complete_group(workspace->extremes, length);
+        if (has_entries) complete_group(workspace, get_runs(batch, block_index));
     }
     return has_entries;
-}
-
-INLINE float find_peak(const float *values, size_t count) {
-    uint32_t peak = 0;
-    for (size_t i = 0; i < count; i++) peak = MAX(peak, get_magnitude(values[i]));
-    return to_float(peak);
 }
 
 /* Blocks to which no update contributes stay unchanged. `bounds` is indexed by tensor. */
@@ -400,14 +459,17 @@ DISPATCHED void clip_rare_entries(Batch batch, Workspace *workspace, const Trans
     for (size_t index = batch.start; index < batch.stop; index++) {
         RareEntryBound bound = bounds[batch.blocks[index].tensor];
         float *values = merged + batch.blocks[index].value_offset;
-        size_t length = get_block_length(batch, index);
-        if (find_peak(values, length) + bound.max_extreme < bound.max_deviation) continue;
+        Runs runs = get_runs(batch, index);
+        if (find_peak(values, runs.count * runs.length) + bound.max_extreme < bound.max_deviation) continue;
         if (!find_extremes(batch, index, transforms, group_count, workspace)) continue;
-        for (size_t i = 0; i < length; i++) {
-            Extremes extremes = workspace->extremes[i];
-            float clipped = MIN(MAX(values[i], extremes.sum - bound.max_deviation), extremes.sum + bound.max_deviation);
-            values[i] = extremes.count <= max_contributor_count ? clipped : values[i];
+        for (size_t run = 0; run < runs.count; run++, values += runs.length) {
+            Extremes *extremes = workspace->extremes + get_run_start(runs, run);
+            for (size_t i = 0; i < runs.length; i++) {
+                float sum = extremes[i].sum;
+                float clipped = MIN(MAX(values[i], sum - bound.max_deviation), sum + bound.max_deviation);
+                values[i] = extremes[i].count <= max_contributor_count ? clipped : values[i];
+            }
+            memset(extremes, 0, runs.length * sizeof *extremes);
         }
-        memset(workspace->extremes, 0, length * sizeof *workspace->extremes);
     }
 }

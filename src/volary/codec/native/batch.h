@@ -16,6 +16,9 @@ typedef struct {
     uint32_t value_offset; /* of the block's first coordinate in the results */
 } BatchBlock;
 
+/* A span is SPAN_SIZE consecutive coordinates of a block. Results may omit the spans that have no entry. */
+enum { SPAN_SIZE = 16, BLOCK_SPAN_COUNT = BLOCK_SIZE / SPAN_SIZE };
+
 /* Some blocks of the layout, by increasing index. "Block" and `block_index` refer to this list. */
 typedef struct {
     BlockLayout layout;
@@ -24,11 +27,19 @@ typedef struct {
     uint32_t *positions; /* [update][block]: byte offset of the block in the payload, 0 if absent */
     size_t block_count, update_count, tensor_count;
     size_t start, stop;
+    const uint16_t *spans; /* for each SPAN_SIZE results, their span in its block; NULL if no span is omitted */
+    size_t span_count;
 } Batch;
 
 INLINE size_t get_block_length(Batch batch, size_t block_index) {
     const uint32_t *offsets = batch.layout.offsets + batch.blocks[block_index].index;
     return offsets[1] - offsets[0];
+}
+
+/* Requires `batch.spans`. */
+INLINE size_t get_value_stop(Batch batch, size_t block_index) {
+    return block_index + 1 < batch.block_count ? batch.blocks[block_index + 1].value_offset
+                                               : batch.span_count * SPAN_SIZE;
 }
 
 /* How one tensor of one update enters a kernel: as scale * clip(value, -limit, limit). */
@@ -45,7 +56,7 @@ enum { MAX_SKETCH_WIDTH = 65536, MAX_SKETCH_COUNT = 4 };
 
 typedef struct {
     float maxima[2]; /* the largest increase and the largest decrease of one coordinate in the current group */
-    float sum;       /* of the differences of the maxima, over the completed groups */
+    float sum;       /* of the differences of the maxima, over the completed spans */
     uint32_t count;
 } Extremes;
 
@@ -71,20 +82,20 @@ typedef struct {
 typedef struct {
     SketchHash hashes[MAX_SKETCH_COUNT];
     size_t count, total_width;
-    int16_t *rows; /* for each hash in turn, [update][width] */
-    double *units; /* [hash][update] */
+    int16_t *rows;          /* for each hash in turn, [update][width] */
+    double *units;          /* [hash][update] */
+    int32_t *squared_norms; /* [hash][update], of the rows */
 } Sketches;
 
-void index_updates(Batch batch, uint16_t *entry_counts, uint8_t *is_valid);
+void index_updates(Batch batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid);
 Status decode_updates(Batch batch, Workspace *workspace, uint32_t *indices, float *values, size_t count);
-void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid);
+void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid,
+                  const uint8_t *is_marked, uint8_t *marks);
 void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms, Statistics *statistics);
 void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
 Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
                      float *merged);
 void clip_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms, uint32_t max_contributor_count,
                        uint32_t group_count, const RareEntryBound *bounds, float *merged);
-void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
-                   int32_t *products);
 
 #endif

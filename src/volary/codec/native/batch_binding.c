@@ -5,7 +5,7 @@
 /* A Batch together with the buffers that keep its memory alive. */
 typedef struct {
     Batch batch;
-    Py_buffer offsets, blocks, positions, *buffers;
+    Py_buffer offsets, blocks, positions, spans, *buffers;
     Payload *payloads;
     size_t table_size;
 } BoundBatch;
@@ -17,6 +17,7 @@ static void release_batch(BoundBatch *bound) {
     PyBuffer_Release(&bound->offsets);
     PyBuffer_Release(&bound->blocks);
     PyBuffer_Release(&bound->positions);
+    PyBuffer_Release(&bound->spans);
 }
 
 #define BOUND_BATCH(name) __attribute__((cleanup(release_batch))) BoundBatch name = {0}
@@ -27,23 +28,27 @@ static bool is_consistent(const BoundBatch *bound) {
         is_block_layout(bound->offsets) && LENGTH(bound->positions, uint32_t) == batch.update_count * batch.block_count;
     for (size_t index = 0; index < batch.block_count; index++)
         is_valid &= batch.blocks[index].index < batch.layout.count && batch.blocks[index].tensor < batch.tensor_count;
+    for (size_t index = 0; batch.spans && index < batch.block_count; index++)
+        is_valid &= batch.blocks[index].value_offset <= get_value_stop(batch, index);
     return is_valid;
 }
 
 static bool holds_blocks(Batch batch, Py_buffer values) {
     bool is_valid = batch.stop <= batch.block_count;
+    if (batch.spans) return is_valid && batch.span_count * SPAN_SIZE == LENGTH(values, float);
     for (size_t index = 0; index < batch.block_count; index++)
         is_valid &= batch.blocks[index].value_offset + get_block_length(batch, index) <= LENGTH(values, float);
     return is_valid;
 }
 
-/* An "O&" converter from (block_offsets, blocks, tensor_count, payloads, positions, start, stop). */
+/* An "O&" converter from (block_offsets, blocks, tensor_count, payloads, positions, spans, start, stop). */
 static int convert_batch(PyObject *object, BoundBatch *bound) {
-    PyObject *payloads;
+    PyObject *payloads, *spans;
     unsigned int tensor_count, start, stop;
-    if (!PyArg_Parse(object, "(y*y*IO!w*II)", &bound->offsets, &bound->blocks, &tensor_count, &PyTuple_Type, &payloads,
-                     &bound->positions, &start, &stop))
+    if (!PyArg_Parse(object, "(y*y*IO!w*OII)", &bound->offsets, &bound->blocks, &tensor_count, &PyTuple_Type, &payloads,
+                     &bound->positions, &spans, &start, &stop))
         return 0;
+    if (spans != Py_None && PyObject_GetBuffer(spans, &bound->spans, PyBUF_SIMPLE) < 0) return 0;
     size_t count = (size_t)PyTuple_Size(payloads);
     bound->buffers = PyMem_Calloc(count, sizeof *bound->buffers);
     bound->payloads = PyMem_Calloc(count, sizeof *bound->payloads);
@@ -57,31 +62,34 @@ static int convert_batch(PyObject *object, BoundBatch *bound) {
                            count,
                            tensor_count,
                            start,
-                           stop};
+                           stop,
+                           bound->spans.buf,
+                           LENGTH(bound->spans, uint16_t)};
     for (size_t update = 0; update < count; update++) {
         Py_buffer *buffer = bound->buffers + update;
         if (PyObject_GetBuffer(PyTuple_GetItem(payloads, (Py_ssize_t)update), buffer, PyBUF_SIMPLE) < 0) return 0;
         bound->payloads[update] = (Payload){buffer->buf, (size_t)buffer->len};
     }
     if (is_consistent(bound)) return 1;
-    PyErr_SetString(PyExc_ValueError, "block_offsets, blocks, tensor_count and positions are inconsistent");
+    PyErr_SetString(PyExc_ValueError, "block_offsets, blocks, tensor_count, positions and spans are inconsistent");
     return 0;
 }
 
-PyObject *call_index_updates(PyObject *module, PyObject *arguments) {
+static PyObject *call_index_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
+    BUFFER(header);
     BUFFER(entry_counts);
     BUFFER(is_valid);
-    if (!PyArg_ParseTuple(arguments, "O&w*w*", convert_batch, &bound, &entry_counts, &is_valid)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "O&y*w*w*", convert_batch, &bound, &header, &entry_counts, &is_valid)) return NULL;
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(is_valid, uint8_t) == bound.batch.update_count);
-    REQUIRE(LENGTH(entry_counts, uint16_t) == LENGTH(bound.positions, uint32_t));
+    REQUIRE(LENGTH(entry_counts, uint16_t) == LENGTH(bound.positions, uint32_t) && header.len == HEADER_SIZE);
     Py_BEGIN_ALLOW_THREADS
-    index_updates(bound.batch, entry_counts.buf, is_valid.buf);
+    index_updates(bound.batch, header.buf, entry_counts.buf, is_valid.buf);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
-PyObject *call_decode_updates(PyObject *module, PyObject *arguments) {
+static PyObject *call_decode_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(indices);
     BUFFER(values);
@@ -94,18 +102,23 @@ PyObject *call_decode_updates(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *call_scan_updates(PyObject *module, PyObject *arguments) {
+static PyObject *call_scan_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(statistics);
     BUFFER(is_valid);
-    if (!PyArg_ParseTuple(arguments, "O&w*w*", convert_batch, &bound, &statistics, &is_valid)) return NULL;
+    BUFFER(is_marked);
+    BUFFER(marks);
+    if (!PyArg_ParseTuple(arguments, "O&w*w*y*w*", convert_batch, &bound, &statistics, &is_valid, &is_marked, &marks))
+        return NULL;
+    REQUIRE(LENGTH(is_marked, uint8_t) == bound.batch.block_count && marks.len == is_marked.len * BLOCK_SPAN_COUNT);
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(is_valid, uint8_t) == bound.batch.update_count);
     REQUIRE(LENGTH(statistics, Statistics) == bound.table_size);
-    RUN_WITH_SCRATCH(Workspace, scan_updates(bound.batch, scratch, statistics.buf, is_valid.buf));
+    RUN_WITH_SCRATCH(Workspace,
+                     scan_updates(bound.batch, scratch, statistics.buf, is_valid.buf, is_marked.buf, marks.buf));
     Py_RETURN_NONE;
 }
 
-PyObject *call_measure_updates(PyObject *module, PyObject *arguments) {
+static PyObject *call_measure_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
     BUFFER(statistics);
@@ -116,16 +129,20 @@ PyObject *call_measure_updates(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
+static PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
     BUFFER(hashes);
     BUFFER(rows);
     BUFFER(units);
-    if (!PyArg_ParseTuple(arguments, "O&y*y*w*w*", convert_batch, &bound, &transforms, &hashes, &rows, &units))
+    BUFFER(squared_norms);
+    if (!PyArg_ParseTuple(arguments, "O&y*y*w*w*w*", convert_batch, &bound, &transforms, &hashes, &rows, &units,
+                          &squared_norms))
         return NULL;
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
-    Sketches sketches = {.count = LENGTH(hashes, SketchHash), .rows = rows.buf, .units = units.buf};
+    Sketches sketches = {
+        .count = LENGTH(hashes, SketchHash), .rows = rows.buf, .units = units.buf, .squared_norms = squared_norms.buf};
+    REQUIRE(LENGTH(squared_norms, int32_t) == LENGTH(units, double));
     REQUIRE(sketches.count <= MAX_SKETCH_COUNT && LENGTH(units, double) == sketches.count * bound.batch.update_count);
     for (size_t i = 0; i < sketches.count; i++) {
         SketchHash hash = sketches.hashes[i] = ((const SketchHash *)hashes.buf)[i];
@@ -137,7 +154,7 @@ PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
+static PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
     BUFFER(floors);
@@ -151,7 +168,7 @@ PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments) {
+static PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
     BUFFER(merged);
@@ -167,17 +184,13 @@ PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *call_multiply_rows(PyObject *module, PyObject *arguments) {
-    BUFFER(left);
-    BUFFER(right);
-    BUFFER(products);
-    unsigned int width;
-    if (!PyArg_ParseTuple(arguments, "y*y*Iw*", &left, &right, &width, &products)) return NULL;
-    REQUIRE(width > 0);
-    size_t left_count = LENGTH(left, int16_t) / width, right_count = LENGTH(right, int16_t) / width;
-    REQUIRE(LENGTH(products, int32_t) == left_count * right_count);
-    Py_BEGIN_ALLOW_THREADS
-    multiply_rows(left.buf, left_count, right.buf, right_count, width, products.buf);
-    Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
-}
+PyMethodDef batch_methods[] = {
+    {"index_updates", call_index_updates, METH_VARARGS, NULL},
+    {"decode_updates", call_decode_updates, METH_VARARGS, NULL},
+    {"scan_updates", call_scan_updates, METH_VARARGS, NULL},
+    {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
+    {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},
+    {"merge_updates", call_merge_updates, METH_VARARGS, NULL},
+    {"clip_rare_entries", call_clip_rare_entries, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};

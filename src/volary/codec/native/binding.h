@@ -50,14 +50,6 @@ PyObject *call_find_changes(PyObject *module, PyObject *arguments);
 PyObject *call_transfer_entries(PyObject *module, PyObject *arguments);
 PyObject *call_rebase_parameters(PyObject *module, PyObject *arguments);
 
-/* batch_binding.c */
-PyObject *call_index_updates(PyObject *module, PyObject *arguments);
-PyObject *call_decode_updates(PyObject *module, PyObject *arguments);
-PyObject *call_scan_updates(PyObject *module, PyObject *arguments);
-PyObject *call_measure_updates(PyObject *module, PyObject *arguments);
-PyObject *call_sketch_updates(PyObject *module, PyObject *arguments);
-PyObject *call_merge_updates(PyObject *module, PyObject *arguments);
-PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments);
-PyObject *call_multiply_rows(PyObject *module, PyObject *arguments);
+extern PyMethodDef batch_methods[], table_methods[]; /* batch_binding.c and tables_binding.c */
 
 #endif

@@ -161,18 +161,16 @@ static PyMethodDef methods[] = {
     {"transfer_entries", call_transfer_entries, METH_VARARGS, NULL},
     {"rebase_parameters", call_rebase_parameters, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
-    {"index_updates", call_index_updates, METH_VARARGS, NULL},
-    {"decode_updates", call_decode_updates, METH_VARARGS, NULL},
-    {"scan_updates", call_scan_updates, METH_VARARGS, NULL},
-    {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
-    {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},
-    {"merge_updates", call_merge_updates, METH_VARARGS, NULL},
-    {"clip_rare_entries", call_clip_rare_entries, METH_VARARGS, NULL},
-    {"multiply_rows", call_multiply_rows, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "volary.codec._native", .m_methods = methods};
+static int add_step_methods(PyObject *module) {
+    return PyModule_AddFunctions(module, batch_methods) || PyModule_AddFunctions(module, table_methods) ? -1 : 0;
+}
+
+static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_step_methods}, {0, NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "volary.codec._native", .m_methods = methods,
+                                        .m_slots = slots};
 
 PyMODINIT_FUNC PyInit__native(void) {
     select_decoder();
