@@ -35,7 +35,10 @@ DEFAULT_VALIDITY_DAYS = 365
 AUTHORITY_VALIDITY_DAYS = 20 * 365
 MAX_MEMBER_ID_LENGTH = 64
 """The X.509 limit on a common name."""
+CERTIFICATE_CACHE_SIZE = 16_384
+"""A replica verifies the updates of every trainer."""
 
+_MAX_CACHED_CERTIFICATE_SIZE = 2048
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 _ORIGINAL_URI_PREFIX = "data:application/pkix-cert;base64,"
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]*"
@@ -89,13 +92,19 @@ def compute_fingerprint(certificate: x509.Certificate) -> str:
     return compute_hash(encode_certificate(_find_original(certificate)))
 
 
-@functools.lru_cache(256)
 def read_fingerprint(der: bytes) -> str:
     """Like `compute_fingerprint`, for a DER certificate. The issuer is not checked."""
+    return _get_cached_fingerprint(der) if len(der) <= _MAX_CACHED_CERTIFICATE_SIZE else _parse_fingerprint(der)
+
+
+def _parse_fingerprint(der: bytes) -> str:
     try:
         return compute_fingerprint(x509.load_der_x509_certificate(der))
     except _PARSE_ERRORS:
         return compute_hash(der)
+
+
+_get_cached_fingerprint = functools.lru_cache(CERTIFICATE_CACHE_SIZE)(_parse_fingerprint)
 
 
 def is_renewal_of(der: bytes, reference_der: bytes) -> bool:

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from volary.configuration import Credentials
 from volary.identity.certificates import (
+    CERTIFICATE_CACHE_SIZE,
     Identity,
     PrivateKey,
     PublicKey,
@@ -41,8 +42,8 @@ from volary.protocol.update import UpdateStatement
 T = TypeVar("T")
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
-_CERTIFICATE_CACHE_SIZE = 16_384
-"""A replica verifies the updates of every trainer."""
+_UPDATE_CACHE_SIZE = 2048
+"""An update is verified at its admission, its registration and each retry."""
 _BATCH_CACHE_SIZE = 256
 _MAX_PATH_SIZE = 16 * NODE_SIZE
 _BATCH_PREFIX = b"\xff"
@@ -112,12 +113,13 @@ class Verifier:
         self.chain_id = chain_id
         authority_certificate = load_certificate(authority_certificate_path)
         self._authority_key = authority_certificate.public_key()
-        self._check_certificate = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(
+        self._check_certificate = functools.lru_cache(CERTIFICATE_CACHE_SIZE)(
             functools.partial(_check_certificate, authority_certificate)
         )
         self._check_batch_signature = functools.lru_cache(_BATCH_CACHE_SIZE)(
             functools.partial(_check_signature, self._check_certificate)
         )
+        self._find_update_signer = functools.lru_cache(_UPDATE_CACHE_SIZE)(self._verify_update_signature)
 
     def verify(self, signed: Signed, body_type: type[T], role: Role) -> tuple[T, Identity]:
         """Return the decoded body and its signer, or raise IntegrityError."""
@@ -161,9 +163,12 @@ class Verifier:
 
     def verify_update(self, update_id: str, trainer: str, signature: Signature) -> None:
         """Raise IntegrityError unless `trainer` has signed the update."""
-        unsigned = Signed(encode_object(UpdateStatement(update_id)), b"", b"", self.chain_id or "")
-        if (signer_id := self.verify_signature(unsigned, signature, Role.TRAINER).member_id) != trainer:
+        if (signer_id := self._find_update_signer(update_id, signature, self.chain_id or "")) != trainer:
             raise SignatureError(f"update {update_id} of {trainer} is signed by {signer_id}")
+
+    def _verify_update_signature(self, update_id: str, signature: Signature, chain_id: str) -> str:
+        unsigned = Signed(encode_object(UpdateStatement(update_id)), b"", b"", chain_id)
+        return self.verify_signature(unsigned, signature, Role.TRAINER).member_id
 
     def verify_certificate(self, certificate: bytes, role: Role) -> Identity:
         identity, _ = self._check_certificate(certificate)

@@ -1,6 +1,8 @@
 """Canonical bytes and hashes. A stored object is one format version byte followed by MessagePack."""
 
-from typing import Annotated, TypeAlias, TypeVar
+import functools
+from collections.abc import Callable
+from typing import Annotated, Any, TypeAlias, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -18,6 +20,8 @@ T = TypeVar("T")
 
 _VERSION_PREFIX = bytes([FORMAT_VERSION])
 _ENCODER = msgspec.msgpack.Encoder(order="deterministic")
+_get_decoder: Callable[[Any], msgspec.msgpack.Decoder[Any]] = functools.lru_cache(1024)(msgspec.msgpack.Decoder)
+"""msgspec itself caches only struct types, and would analyze a union or a list type at each call."""
 
 
 def compute_hash(data: Buffer) -> str:
@@ -43,6 +47,7 @@ def decode_object(data: Buffer, object_type: type[T]) -> T:
     if view[:1] != _VERSION_PREFIX:
         raise IntegrityError(f"format version is {list(view[:1])}, this release reads version {FORMAT_VERSION}")
     try:
-        return msgspec.msgpack.decode(view[1:], type=object_type)
+        value: T = _get_decoder(object_type).decode(view[1:])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise IntegrityError(f"invalid {getattr(object_type, '__name__', 'object')}: {error}") from error
+    return value
