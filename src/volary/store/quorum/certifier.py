@@ -15,15 +15,17 @@ from volary.concurrency import REQUEST_STAGGER_SECONDS, RETRYABLE_ERRORS, Batche
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.messages import Acknowledgement
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Signature, Signed
-from volary.protocol.statements import ModelStatement
+from volary.protocol.statements import ModelStatement, OutcomeStatement
 from volary.retry import Backoff, retry_operation
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.calls import Peers
 from volary.store.peers.limits import MESSAGE_LIMITS
 from volary.store.quorum.confirmation import describe_state
+from volary.store.quorum.signer_preference import PROBE_INTERVAL, SignerPreference
 from volary.store.quorum.verdicts import MAX_BATCH_SIZE, STATEMENTS_PATH, Answers, Statement, Verdict
 
 T = TypeVar("T")
@@ -74,6 +76,8 @@ class Certifier:
         self._peers = peers
         self._answer_locally = answer_locally
         self._queues: dict[tuple[str, type], Batcher[bytes, Signature | Verdict]] = {}
+        self._preferences: defaultdict[type, SignerPreference] = defaultdict(lambda: SignerPreference(0.0))
+        self._preferences |= {name: SignerPreference(PROBE_INTERVAL) for name in (Acknowledgement, OutcomeStatement)}
         self._cache: dict[tuple[str, bytes], asyncio.Task[Signed]] = {}
         self._running_tasks: set[asyncio.Task[Signed]] = set()
 
@@ -124,11 +128,12 @@ class Certifier:
     ) -> Signed:
         """Unless `waits_for_all`, fail as soon as the outstanding answers cannot complete a quorum."""
         unsigned = Signed(encode_object(statement), b"", b"", self._chain_id)
-        signatures: list[Signature] = []
+        signatures: dict[str, Signature] = {}
         verdicts: dict[str, Verdict] = {}
         request = type(statement), unsigned.body
         backoffs: defaultdict[str, Backoff] = defaultdict(lambda: Backoff(timeout, max_delay=_MAX_RETRY_DELAY_SECONDS))
-        tasks = {self._ask_signer(member_id, *request): member_id for member_id in self._select_signers(quorum)}
+        plan = self._preferences[type(statement)].plan_requests(self._select_signers(quorum), quorum.threshold)
+        tasks = {self._ask_signer(member_id, *request): member_id for member_id in plan.first_ids}
 
         async def ask_again(member_id: str) -> Signature | Verdict:
             await backoffs[member_id].wait()
@@ -136,17 +141,22 @@ class Certifier:
 
         try:
             while tasks and (waits_for_all or len(signatures) + len(tasks) >= quorum.threshold):
-                for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                done, _ = await asyncio.wait(tasks, timeout=plan.get_timeout(), return_when=asyncio.FIRST_COMPLETED)
+                expected_count = len(signatures) + len(done)
+                for task in done:
                     member_id, answer = tasks.pop(task), task.result()
                     if answer is Verdict.PENDING and not backoffs[member_id].is_expired:
                         tasks[asyncio.create_task(ask_again(member_id))] = member_id
                     elif isinstance(answer, Verdict):
                         verdicts[member_id] = answer
                     elif self._verifier.find_quorum_signer(unsigned, answer, quorum) == member_id:
-                        signatures.append(answer)
+                        signatures[member_id] = answer
                     if len(signatures) == quorum.threshold:
-                        first, *others = signatures
+                        self._preferences[type(statement)].record_certificate(plan, signatures.keys())
+                        first, *others = signatures.values()
                         return Signed(unsigned.body, first.certificate, first.signature, self._chain_id, tuple(others))
+                if not done or len(signatures) < expected_count:
+                    tasks |= {self._ask_signer(member_id, *request): member_id for member_id in plan.take_spare_ids()}
         finally:
             for task in tasks:
                 task.cancel()
