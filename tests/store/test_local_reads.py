@@ -10,16 +10,17 @@ from volary.protocol.messages import Acknowledgement
 from volary.protocol.update import compute_update_id
 from volary.store.commit import publisher
 from volary.store.ledger.transactions import Ledger
-from volary.store.ledger.view import PINS_KEY
+from volary.store.ledger.view import INBOX_PREFIX, PINS_KEY
 from volary.store.metadata.interface import Transaction
 from volary.store.metadata.sqlite import SqliteMetadataStore
 from volary.store.quorum.verdicts import Verdict
 
 
 @pytest.mark.integration
-@pytest.mark.parametrize("is_scan_cheap", [False, True])
-async def test_an_acknowledgement_is_signed_without_a_read_from_the_quorum(tmp_path, monkeypatch, is_scan_cheap):
-    monkeypatch.setattr("volary.store.ledger.transactions.MAX_CHEAP_SCAN_COUNT", 100 if is_scan_cheap else -1)
+@pytest.mark.parametrize("is_watching", [False, True])
+async def test_an_acknowledgement_is_signed_without_a_read_from_the_quorum(tmp_path, monkeypatch, is_watching):
+    if not is_watching:
+        monkeypatch.setattr(Ledger, "watch_changes", lambda *_: asyncio.Event().wait())
     monkeypatch.setattr(publisher, "MAX_VIEW_AGE_SECONDS", 3600.0)
     async with Cluster(tmp_path, replica_count=3) as cluster:
         signer, is_blocked = cluster.replicas[0], asyncio.Event()
@@ -28,14 +29,21 @@ async def test_an_acknowledgement_is_signed_without_a_read_from_the_quorum(tmp_p
             is_blocked.set()
             await asyncio.Event().wait()
 
+        read_revision = signer._metadata.read_revision
         monkeypatch.setattr(signer._metadata, "read", block_read)
+        monkeypatch.setattr(
+            signer._metadata, "read_revision", lambda level: read_revision(level) if level == "local" else block_read()
+        )
         await is_blocked.wait()
         header, payload = cluster.create_update(cluster.trainer_ids[0])
         acknowledgement = await (await cluster.connect(header.trainer, 1)).submit_update(header, payload)
         update_id = compute_update_id(header)
-        await wait_until(lambda: signer.ledger.find_inbox_entries({update_id: header.trainer}))
+
+        async def has_applied_write():
+            return (await signer._metadata.read_locally([INBOX_PREFIX + header.trainer])).entries
+
+        await wait_until(has_applied_write)
         await wait_until(lambda: signer.confirmations.is_stored(update_id))
-        assert (update_id in signer.ledger.view.pending) == is_scan_cheap
         other_sequence = Acknowledgement(acknowledgement.epoch, update_id, header.trainer, 2, header.base_version)
         bodies = list(map(encode_object, (acknowledgement, other_sequence)))
         signature, verdict = (await signer.confirmations.answer_statements(bodies)).answers

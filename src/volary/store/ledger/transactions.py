@@ -6,8 +6,9 @@ Submits never write a key that seals or commits compare, so neither can starve t
 """
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
+from collections.abc import Awaitable, Callable, Sequence, Set
 
 import msgspec
 
@@ -46,13 +47,14 @@ from volary.store.ledger.view import (
     LostRevocations,
     StepCertificate,
     VoterRemoval,
-    decode_inbox_entry,
     encode_versioned,
     require_version_at_least,
     require_version_at_most,
 )
 from volary.store.metadata.interface import (
     MAX_BATCH_SIZE,
+    ChangeFeed,
+    Consistency,
     MetadataStore,
     ReadResult,
     RevisionEquals,
@@ -62,8 +64,8 @@ from volary.store.metadata.interface import (
 
 INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
-MAX_CHEAP_SCAN_COUNT = 256
-"""Of inbox keys. etcd scans every key for a refresh, which also lets a full buffer be sealed before the next poll."""
+WATCH_DELAY_SECONDS = 0.25
+"""How long the watch may take to deliver a write, before all keys are scanned instead."""
 _MAX_UNPINNED_VERSION_COUNT = 256
 _MAX_READ_GAP_SECONDS = 2.0
 """A longer time between two reads means that the replica had lost its quorum, unless it is the only replica."""
@@ -86,6 +88,10 @@ class Ledger:
         """Pending updates whose payload only an unreachable replica can hold. They do not fill a buffer."""
         self.view = LedgerView(self.unreachable_ids)
         self.changed = Notifier()
+        """Not for an update that leaves the buffer short of K."""
+        self._advanced = Notifier()
+        self._feed: ChangeFeed | None = None
+        """Set while the view follows it."""
         self._metadata = metadata
         self._load_roster = load_roster
         self._evaluation_verifier = evaluation_verifier
@@ -109,6 +115,10 @@ class Ledger:
         self.reconnection_time = float("-inf")
         """Monotonic time of that read."""
 
+    @property
+    def is_watching(self) -> bool:
+        return self._feed is not None
+
     async def close(self) -> None:
         for queue in (self._reads, self._local_reads, self._inbox_writes):
             await queue.close()
@@ -121,23 +131,47 @@ class Ledger:
         """Advance the view to the local member's revision. It takes no round trip, and proves nothing about its age."""
         return await self._local_reads.enqueue(None)
 
-    async def follow_step(self) -> None:
-        """Apply a seal or a commit as soon as the local member has it. A read from a quorum takes two round trips."""
-        if self.view.is_sealed or self.view.can_seal():
-            changes = await self._metadata.read_locally([HEAD_KEY, SEAL_KEY], after_revision=self.view.revision)
-            if any(entry.revision > self.view.revision for entry in changes.entries):
-                await self.refresh_locally()
+    async def watch_changes(self, feed: ChangeFeed) -> None:
+        """Apply each write as soon as the local member has it, until the stream ends. Reads then scan no keys."""
+        view = await self.refresh_locally()
+        try:
+            async with contextlib.aclosing(feed.watch_prefix(KEY_PREFIX, view.revision)) as stream:
+                self._feed = feed
+                async for changes in stream:
+                    if self._needs_reload or view is not self.view:
+                        return
+                    await self._apply_changes(view, changes)
+        finally:
+            self._feed = None
+            self._advanced.notify_all()
 
-    async def find_inbox_entries(self, trainers_by_id: Mapping[str, str]) -> dict[str, InboxEntry]:
-        """Return, by update ID, the entries that are pending in the view, or that the local member applied after it."""
-        keys = [INBOX_PREFIX + trainer for name, trainer in trainers_by_id.items() if name not in self.view.pending]
-        entries: dict[str, InboxEntry] = {}
-        if 0 < len(keys) <= MAX_BATCH_SIZE and len(self.view.inbox) > MAX_CHEAP_SCAN_COUNT:
-            changes = await self._metadata.read_locally(keys, after_revision=self.view.revision)
-            entries = {entry.update.update_id: entry for entry in map(decode_inbox_entry, changes.entries)}
-        elif keys:
+    async def wait_for_updates(self, sequences: Sequence[tuple[str, int]]) -> None:
+        """Advance the view to these sequence numbers of trainers, if the local member has them or soon gets them."""
+        unseen = list(sequences)
+
+        def has_all_updates() -> bool:
+            unseen[:] = [
+                (trainer, number) for trainer, number in unseen if self.view.get_last_sequence(trainer) < number
+            ]
+            return not unseen
+
+        if not await self._wait_for_watch(has_all_updates):
             await self.refresh_locally()
-        return entries | {name: self.view.pending[name] for name in trainers_by_id if name in self.view.pending}
+
+    async def _wait_for_watch(self, condition: Callable[[], bool]) -> bool:
+        deadline = time.monotonic() + WATCH_DELAY_SECONDS
+        while not condition():
+            if self._feed is None or (timeout := deadline - time.monotonic()) <= 0:
+                return False
+            await self._advanced.wait(timeout)
+        return True
+
+    async def _follow_watch(self, view: LedgerView, consistency: Consistency) -> bool:
+        """Return whether the watch has advanced `view` to the store's revision. If not, the caller reads the keys."""
+        if self._feed is None or self._needs_reload:
+            return False
+        revision = await self._feed.read_revision(consistency)
+        return await self._wait_for_watch(lambda: view.revision >= revision)
 
     async def reload(self) -> LedgerView:
         """Read everything again. Needed after the local member was replaced, since revisions may have been reused."""
@@ -147,10 +181,11 @@ class Ledger:
     async def _read_changes(self, barriers: list[bool]) -> list[LedgerView]:
         start_time, is_reload = time.monotonic(), self._needs_reload and any(barriers)
         view = LedgerView(self.unreachable_ids) if is_reload else self.view
-        changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
-        await self._apply_changes(view, changes)
+        if not await self._follow_watch(view, "barrier" if any(barriers) else "quorum"):
+            changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
+            await self._apply_changes(view, changes)
         if is_reload:
-            self.view, self._needs_reload = view, False
+            self.view, self._needs_reload, self._feed = view, False, None
         has_gap = view.is_initialized and time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS
         if is_reload or (has_gap and len(view.roster.select_members(Role.REPLICA)) > 1):
             self.reconnection_version, self.reconnection_time = max(0, view.head.version), time.monotonic()
@@ -158,8 +193,9 @@ class Ledger:
         return [self.view] * len(barriers)
 
     async def _read_local_changes(self, requests: list[None]) -> list[LedgerView]:
-        if not self._needs_reload:  # The reloaded view must not be older than the one that it replaces.
-            view = self.view
+        view = self.view
+        # The reloaded view must not be older than the one that it replaces.
+        if not (await self._follow_watch(view, "local") or self._needs_reload):
             changes = await self._metadata.read_locally([KEY_PREFIX], after_revision=view.revision)
             await self._apply_changes(view, changes)
         return [self.view] * len(requests)
@@ -179,13 +215,20 @@ class Ledger:
                 verifier.observe_view(view)
             else:
                 view.apply_changes(changes, rosters)
-            self.changed.notify_all()
+            self._advanced.notify_all()
+            has_only_updates = all(item.key.startswith(INBOX_PREFIX) for item in changes.entries)
+            if not (has_only_updates and view.is_initialized) or view.can_seal():
+                self.changed.notify_all()
 
     async def _write(self, comparisons: Sequence[RevisionEquals | ValueCompare], *puts: tuple[str, bytes]) -> bool:
         [revision] = await self._metadata.transact([Transaction(comparisons, puts)])
-        if revision is None or (await self.refresh_locally()).revision < revision:
+        if revision is None or not await self._reach_revision(revision):
             await self.refresh()
         return revision is not None
+
+    async def _reach_revision(self, revision: int) -> bool:
+        is_reached = self._feed is not None and await self._wait_for_watch(lambda: self.view.revision >= revision)
+        return is_reached or (await self.refresh_locally()).revision >= revision
 
     async def create_chain(self, manifest_hash: str, roster_hash: str) -> bool:
         """Write version 0 unless a head exists. Its seal is a placeholder that only carries version and cut."""

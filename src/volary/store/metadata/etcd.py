@@ -1,13 +1,15 @@
 """The metadata store on etcd. A batch is one etcd transaction with one nested transaction per element."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+from collections.abc import AsyncGenerator, Callable, Sequence
 
 import msgspec
 
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.store.metadata.batches import check_batch, compute_key_ranges
-from volary.store.metadata.gateway import EtcdGateway, Header
-from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, Transaction, ValueCompare
+from volary.store.metadata.gateway import EtcdGateway, Header, KeyValue
+from volary.store.metadata.interface import Consistency, Entry, ReadResult, RevisionEquals, Transaction, ValueCompare
+from volary.store.metadata.watch import watch_prefix
 
 MAX_VALUE_BYTES = 1_500_000
 """Of one request. etcd's limit is 1.5 MiB with keys, and from 2 MiB on its error code is that of an overload."""
@@ -15,14 +17,8 @@ MAX_VALUE_BYTES = 1_500_000
 _COMPARE_RESULTS = {"<": "LESS", ">": "GREATER"}
 
 
-class _KeyValue(msgspec.Struct, gc=False):
-    key: bytes = b""
-    mod_revision: int = 0
-    value: bytes = b""
-
-
 class RangeResponse(msgspec.Struct):
-    kvs: tuple[_KeyValue, ...] = ()
+    kvs: tuple[KeyValue, ...] = ()
 
 
 class _RangeOperation(msgspec.Struct):
@@ -85,6 +81,19 @@ class EtcdMetadataStore:
     async def read_locally(self, prefixes: Sequence[str], *, after_revision: int = 0) -> ReadResult:
         self._check_available()
         return await self._read_ranges(prefixes, after_revision, is_local=True)
+
+    async def read_revision(self, consistency: Consistency) -> int:
+        self._check_available()
+        if consistency == "barrier":
+            return await self._gateway.commit_barrier()
+        return (await self._read_ranges([], 0, is_local=consistency == "local")).revision
+
+    async def watch_prefix(self, prefix: str, after_revision: int) -> AsyncGenerator[ReadResult, None]:
+        self._check_available()
+        async with contextlib.aclosing(watch_prefix(self._gateway, prefix, after_revision)) as stream:
+            async for changes in stream:
+                self._check_available()
+                yield changes
 
     async def _read_ranges(self, prefixes: Sequence[str], after_revision: int, is_local: bool) -> ReadResult:
         options = {"min_mod_revision": after_revision + 1, "serializable": is_local}

@@ -56,6 +56,12 @@ class Header(msgspec.Struct, frozen=True):
     member_id: int = 0
 
 
+class KeyValue(msgspec.Struct, gc=False):
+    key: bytes = b""
+    mod_revision: int = 0
+    value: bytes = b""
+
+
 class Response(msgspec.Struct, frozen=True):
     header: Header = Header()
 
@@ -94,9 +100,20 @@ class EtcdGateway:
         requires_leader: bool = True,
     ) -> T:
         """POST `request` to `/v3/<path>`. Raise RefusalError if no retry can succeed, else UnavailableError."""
+        await self.send_request(
+            path, request, response := ResponseParser(sys.maxsize), timeout_seconds, requires_leader
+        )
+        if response.status != 200:
+            raise _decode_error(path, response.status, response.get_body())
+        return msgspec.json.decode(response.get_body(), type=response_type, strict=False)
+
+    async def send_request(
+        self, path: str, request: object, response: ResponseParser, timeout_seconds: float, requires_leader: bool = True
+    ) -> None:
+        """Return once `response` is complete, whatever its status."""
         if self._pool is None:
             raise UnavailableError("etcd is not running")
-        timeout, response = asyncio.timeout(timeout_seconds), ResponseParser(sys.maxsize)
+        timeout = asyncio.timeout(timeout_seconds)
         headers = _REQUIRE_LEADER if requires_leader else {}
         try:
             async with timeout:
@@ -110,9 +127,6 @@ class EtcdGateway:
             raise UnavailableError(f"etcd {path}: {error}") from error
         finally:
             self._leader_timeouts.discard(timeout)
-        if response.status != 200:
-            raise _decode_error(path, response.status, response.get_body())
-        return msgspec.json.decode(response.get_body(), type=response_type, strict=False)
 
     async def commit_barrier(self) -> int:
         """Append an entry to the replicated log, wait until this member has applied it, and return the revision."""

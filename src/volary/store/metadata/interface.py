@@ -4,11 +4,14 @@ Every transaction is atomic and strictly serializable. A failed comparison is a 
 UnavailableError, after which the transaction may still commit at any later time.
 """
 
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from typing import Literal, Protocol, TypeAlias
 
 MAX_BATCH_SIZE = 32
+
+Consistency: TypeAlias = Literal["local", "quorum", "barrier"]
+"""That of `read_locally`, of `read`, and of `read` with `barrier`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,3 +71,12 @@ class MetadataStore(Protocol):
         """Like `read`, without a round trip to another member. Every entry is committed, but may be of any age."""
 
     async def close(self) -> None: ...
+
+
+class ChangeFeed(Protocol):
+    """Follows a store whose reads scan every key. All of its keys are under one prefix."""
+
+    async def read_revision(self, consistency: Consistency) -> int: ...
+
+    def watch_prefix(self, prefix: str, after_revision: int) -> AsyncGenerator[ReadResult, None]:
+        """Each result is that of `read_locally` after the previous one's revision. It may end or raise at any time."""

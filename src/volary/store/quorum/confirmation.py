@@ -95,9 +95,10 @@ class Confirmations:
     async def answer_statements(self, bodies: Sequence[bytes]) -> Answers:
         """Raise IntegrityError if a body is no statement."""
         statements = list(map(_decode_statement, bodies))
-        entries = await self.ledger.find_inbox_entries(
-            {item.update_id: item.trainer for item in statements if isinstance(item, Acknowledgement)}
-        )
+        acknowledgements = [item for item in statements if isinstance(item, Acknowledgement)]
+        await self.ledger.wait_for_updates([(item.trainer, item.sequence) for item in acknowledgements])
+        pending = self.ledger.view.pending
+        entries = {item.update_id: pending[item.update_id] for item in acknowledgements if item.update_id in pending}
         # An acknowledgement need not wait while a new version is indexed.
         if others := [
             item for item in statements if not (isinstance(item, Acknowledgement) and item.update_id in entries)

@@ -29,7 +29,9 @@ from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.server.replica import Replica
 
 POLL_INTERVAL = 0.1
-STEP_POLL_INTERVAL = 0.025
+QUORUM_READ_INTERVAL = 0.25
+"""The read proves contact with a quorum. The watch brings the changes."""
+WATCH_RESTART_INTERVAL = 0.025
 REPAIR_INTERVAL = 2.0
 EVALUATION_INTERVAL = 1.0
 RETENTION_INTERVAL = 3.0
@@ -98,7 +100,7 @@ class ReplicaTasks:
             loops += [
                 replica.supervisor.run(),
                 run_periodically(placement.resign_if_slow, POLL_INTERVAL),
-                run_periodically(self._when_ready(replica.ledger.follow_step), STEP_POLL_INTERVAL),
+                run_periodically(self._when_ready(self._watch_ledger), WATCH_RESTART_INTERVAL),
             ]
         await run_until_error(*loops)
 
@@ -128,7 +130,8 @@ class ReplicaTasks:
 
     async def _follow_ledger(self) -> None:
         replica = self._replica
-        await asyncio.sleep(max(0.0, POLL_INTERVAL - (time.monotonic() - replica.ledger.refresh_time)))
+        interval = QUORUM_READ_INTERVAL if replica.ledger.is_watching else POLL_INTERVAL
+        await asyncio.sleep(max(0.0, interval - (time.monotonic() - replica.ledger.refresh_time)))
         rejoin_count = replica.supervisor.rejoin_count if replica.supervisor else 0
         try:
             if rejoin_count != self._caught_up_rejoin_count:
@@ -145,6 +148,10 @@ class ReplicaTasks:
         except RETRYABLE_ERRORS:
             await asyncio.sleep(POLL_INTERVAL)
             raise
+
+    async def _watch_ledger(self) -> None:
+        assert self._replica.supervisor is not None
+        await self._replica.ledger.watch_changes(self._replica.supervisor.metadata)
 
     async def _catch_up(self) -> None:
         replica = self._replica

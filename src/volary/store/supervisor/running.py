@@ -124,6 +124,7 @@ class RunningMember:
             return await next(asyncio.as_completed(tasks))
         finally:
             self.is_voter = False
+            self._gateway.abort_requests()  # An open watch would delay etcd's exit.
             await cancel_tasks(tasks)
 
     async def _evaluate_gate(self) -> ExitCause | None:

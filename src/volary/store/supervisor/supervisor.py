@@ -20,7 +20,6 @@ from volary.store.config import StoreConfig
 from volary.store.etcd_proxy.loopback import encode_peer_url
 from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
-from volary.store.metadata.interface import MetadataStore
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.administration import lock_directory
 from volary.store.supervisor.binary import find_binary, format_version
@@ -125,7 +124,7 @@ class EtcdSupervisor:
         self._cluster_name = read_initial_roster(config.genesis_directory).chain_id + (f"-{epoch}" if epoch else "")
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
-        self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
+        self.metadata = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
         self.rejoin_count = 0
         """Incremented when the directory is replaced, before `metadata` becomes available again."""
         self.pid: int | None = None
