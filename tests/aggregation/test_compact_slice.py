@@ -61,7 +61,8 @@ def test_tensors_are_measured_in_rounded_chunks(exponent):
     layout, rng = SPARSE_LAYOUTS[0], np.random.default_rng(0)
     values = np.ldexp(rng.standard_normal(layout.size), exponent + rng.integers(0, 20, layout.size)).astype(np.float32)
     values[layout.slices[-2]] = 0
-    for sums, part in zip(Shard(layout, thread_count=2).measure_tensors(values).T, layout.slices, strict=True):
+    get_sums = Shard(layout, thread_count=2).submit_tensor_sums(values)
+    for sums, part in zip(get_sums().T, layout.slices, strict=True):
         chunks = np.split(values[part], range(2**16, part.stop - part.start, 2**16))
         chunks = [np.abs(round_operand(chunk, len(chunk))) for chunk in chunks]
         assert sums.tolist() == [math.fsum(map(np.sum, chunks)), math.fsum(chunk @ chunk for chunk in chunks)]

@@ -4,9 +4,10 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
-from tests.support.codec_reference import generate_payload, mutate_payload
-from tests.support.slices import SLICED_LAYOUT, ReplayExchange, retain_pieces, run_participants
+from tests.support.codec_reference import generate_payload, generate_values, mutate_payload
+from tests.support.slices import SLICED_LAYOUT, SPARSE_LAYOUTS, ReplayExchange, retain_pieces, run_participants
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation import step
 from volary.aggregation.kernels import UpdateBatch
@@ -90,6 +91,36 @@ def test_lost_slice_is_recomputed_from_the_combined_values(second_input):
     exchange = ReplayExchange(log, [2])
     assert run_step(retain_pieces(second_input, [2]), exchange=exchange) == result
     assert exchange.call_count == len(log.combined) <= 10
+
+
+@pytest.mark.parametrize("layout", [SLICED_LAYOUT, SPARSE_LAYOUTS[1]], ids=["large_matrices", "small_matrix"])
+def test_condensed_exchanges_give_the_same_result(layout, monkeypatch):
+    rng, chain = np.random.default_rng(0), StepChain(layout, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT)
+    for hostile_count in (0, 2, 8):
+        payloads = generate_honest_payloads(layout, rng, TRAINER_COUNT - hostile_count)
+        inputs = chain.create_input(dict(enumerate(payloads + generate_hostile_payloads(layout, rng, hostile_count))))
+        participants = draw_participants(inputs, rng)
+        results, log = run_participants(participants)
+        with monkeypatch.context() as patch:
+            patch.setattr(step, "FIRST_CONDENSED_RULE_VERSION", chain.rule_version + 1)
+            expected, plain_log = run_participants(participants)
+        assert results == expected
+        assert len(plain_log.combined) - len(log.combined) >= (0 if layout is SLICED_LAYOUT else 4)
+        chain.commit_input(inputs)
+
+
+def test_exchanges_of_rule_version_8_are_those_of_its_release():
+    """Nodes of both releases compute one step during an upgrade, and compare the hashes of their results."""
+    layout, digest = SPARSE_LAYOUTS[1], blake3()
+    chain = StepChain(layout, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT, delta_byte_budget=50_000, rule_version=8)
+    for version in range(3):
+        values = (generate_values(layout.size, 100 * version + index, 24) for index in range(TRAINER_COUNT))
+        inputs = chain.create_input(chain.encode_updates(dict(enumerate(values))))
+        (result,), log = run_participants([(inputs, range(4), 2)])
+        for partials, combined in zip(log.partials.values(), log.combined, strict=True):
+            digest.update(b"".join([*partials.values(), combined, result.manifest]))
+        chain.commit_input(inputs)
+    assert digest.hexdigest(8) == "502387779df85948"
 
 
 def test_participant_allocates_less_than_the_model():

@@ -17,7 +17,7 @@ from volary.aggregation.arithmetic import Table
 from volary.aggregation.exchange import Arrays, Collective, Exchange, Reduction
 from volary.aggregation.threads import Job, map_in_threads, run_jobs
 from volary.codec import _native
-from volary.codec.layout import FloatArray, Layout
+from volary.codec.layout import BLOCK_SIZE, FloatArray, Layout
 from volary.codec.slicing import Slice, create_slices
 
 R = TypeVar("R")
@@ -28,8 +28,15 @@ _CHUNK_BLOCK_COUNT = 2
 
 class Shard:
     def __init__(
-        self, layout: Layout, slice_count: int = 1, exchange: Exchange | None = None, thread_count: int = 1
+        self,
+        layout: Layout,
+        slice_count: int = 1,
+        exchange: Exchange | None = None,
+        thread_count: int = 1,
+        is_condensed: bool = False,
     ) -> None:
+        """`is_condensed` selects fewer and smaller exchanges, which participants of rule version 8 cannot read."""
+        self.is_condensed = is_condensed and slice_count > 1
         self.layout, self.slice_count, self.thread_count = layout, slice_count, thread_count
         self.collective = Collective(slice_count, exchange)
         self.all_slices = create_slices(layout, slice_count)
@@ -61,8 +68,8 @@ class Shard:
 
         run_jobs([create_job(*part) for part in self.list_parts(values)], self.thread_count)
 
-    def measure_tensors(self, values: FloatArray) -> Table:
-        """Return two rows: each tensor's absolute sum and its squared norm. This costs an exchange."""
+    def submit_tensor_sums(self, values: FloatArray) -> Callable[[], Table]:
+        """Return a function that returns two rows: each tensor's absolute sum and its squared norm."""
         chunk_lists = [_list_chunks(self.all_slices[index]) for index in self.collective.held_slices]
         chunk_sums = [np.empty((len(chunks.lengths), 2)) for chunks in chunk_lists]
 
@@ -84,14 +91,27 @@ class Shard:
         jobs = map(create_job, self.slices, self.split_values(values), chunk_lists, chunk_sums)
         run_jobs(list(jobs), self.thread_count)
         partials = [
-            [np.array([list(map(math.fsum, sums[start:stop].T.tolist())) for start, stop in pairwise(chunks.firsts)])]
+            [np.array([_add_chunks(sums[start:stop]) for start, stop in pairwise(chunks.firsts)])]
             for chunks, sums in zip(chunk_lists, chunk_sums, strict=True)
         ]
-        return self.collective.run_reduction(Reduction(partials, combine))[0]
+        get_result = self.collective.submit_reduction(Reduction(partials, combine))
+        return lambda: get_result()[0]
 
     def map_in_threads(self, function: Callable[..., R], *arguments: Iterable[Any]) -> list[R]:
         """`function` must not use the collective, whose calls have a fixed order."""
         return map_in_threads(function, arguments, self.thread_count)
+
+
+def measure_part(values: FloatArray) -> Table:
+    """Return one whole part's terms of `Shard.submit_tensor_sums`."""
+    offsets = np.append(np.arange(0, len(values), _CHUNK_BLOCK_COUNT * BLOCK_SIZE), len(values)).astype(np.uint32)
+    sums = np.empty((len(offsets) - 1, 2))
+    _native.measure_chunks(values, np.column_stack([offsets[:-1], offsets[1:], np.diff(offsets)]), sums)
+    return _add_chunks(sums)
+
+
+def _add_chunks(sums: Table) -> Table:
+    return np.array(list(map(math.fsum, sums.T.tolist())))
 
 
 class _Chunks(NamedTuple):

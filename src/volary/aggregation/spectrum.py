@@ -6,11 +6,13 @@ Small singular values all get nearly the same factor, so a large matrix needs on
 
 import math
 from collections import Counter
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from blake3 import blake3
 
-from volary.aggregation.arithmetic import divide_or_zero
+from volary.aggregation.arithmetic import divide_or_zero, sum_in_order
+from volary.aggregation.exchange import Arrays, Reduction
 from volary.aggregation.kernels import Table
 from volary.aggregation.matrices import (
     compute_gram,
@@ -20,8 +22,8 @@ from volary.aggregation.matrices import (
     multiply_matrices,
     round_operand,
 )
-from volary.aggregation.shard import Shard
-from volary.aggregation.split_matrix import Reducing, SplitMatrix, run_together
+from volary.aggregation.shard import Shard, measure_part
+from volary.aggregation.split_matrix import Reducing, SplitMatrix, find_held_values, find_parts, run_alone, run_together
 from volary.codec.layout import FloatArray
 from volary.codec.slicing import list_weight_matrices
 
@@ -34,6 +36,8 @@ _MAX_FULL_RANK = 128
 _BASIS_DAMPING = 2.0**-16
 _MIN_THREADED_SIZE = 2**19
 """For smaller matrices, threads only contend for the interpreter lock."""
+_MAX_GATHERED_SIZE = 2**17
+"""Of all split matrices. Sending more values to every node takes longer than four exchanges."""
 _ROWS_PER_PRODUCT = 256
 """Keeps the last product's result in the cache."""
 
@@ -46,28 +50,73 @@ def flatten_spectra(
     d is `max_amplification` ** -2. No trainer may know `seed` in advance, or it could avoid the subspace. The matrices
     that span several slices cost four exchanges together.
     """
-    damping, shapes = 1 / (max_amplification * max_amplification), list_weight_matrices(shard.layout)
+    damping = 1 / (max_amplification * max_amplification)
+    _flatten_whole_matrices(shard, change, seed, damping)
+
+    def flatten_split_matrix(tensor: int, shape: tuple[int, int]) -> Reducing[None]:
+        held_values = find_held_values(shard, change, tensor)
+        matrix = SplitMatrix(shape, find_parts(shard, tensor), held_values, shard.collective.held_slices)
+        if held_values:
+            yield from _flatten_in_subspace(matrix, seed, damping)
+        else:
+            for multiply in (matrix.multiply_transposed, matrix.multiply) * 2:
+                yield from multiply(np.empty((0, 0)))
+
+    run_together(shard, [flatten_split_matrix(*matrix) for matrix in _list_split_matrices(shard).items()])
+
+
+def flatten_and_measure(shard: Shard, change: FloatArray, seed: bytes, max_amplification: float) -> Table:
+    """Call `flatten_spectra`, and return the result of `Shard.submit_tensor_sums`.
+
+    If the split matrices are small, a condensed shard sends them whole instead, and needs only one exchange.
+    """
+    shapes, damping = _list_split_matrices(shard), 1 / (max_amplification * max_amplification)
+    if not shard.is_condensed or sum(map(math.prod, shapes.values())) > _MAX_GATHERED_SIZE:
+        flatten_spectra(shard, change, seed, max_amplification)
+        return shard.submit_tensor_sums(change)()
+    _flatten_whole_matrices(shard, change, seed, damping)
+    results = {tensor: _submit_matrix(shard, change, tensor, seed, damping) for tensor in shapes}
+    sums = shard.submit_tensor_sums(change)()
+    for tensor, get_result in results.items():
+        flattened, sums[:, tensor] = get_result()
+        parts = find_parts(shard, tensor)
+        for index, values in find_held_values(shard, change, tensor).items():
+            values[:] = flattened[parts[index].start :][: len(values)]
+    return sums
+
+
+def _submit_matrix(shard: Shard, change: FloatArray, tensor: int, seed: bytes, damping: float) -> Callable[[], Arrays]:
+    """Return a function that returns the flattened matrix and its sums, with the bits that its parts would give."""
+    shape, parts = list_weight_matrices(shard.layout)[tensor], find_parts(shard, tensor)
+
+    def combine(partials: Sequence[Arrays]) -> Arrays:
+        matrix = np.concatenate([partials[index][0] for index in parts])
+        views = {index: matrix[part.start :][: part.size] for index, part in parts.items()}
+        run_alone(_flatten_in_subspace(SplitMatrix(shape, parts, views, range(shard.slice_count)), seed, damping))
+        return [matrix, sum_in_order(np.array(list(map(measure_part, views.values()))), axis=0)]
+
+    held_values = find_held_values(shard, change, tensor)
+    partials = [[held_values[index]] if index in held_values else [] for index in shard.collective.held_slices]
+    return shard.collective.submit_reduction(Reduction(partials, combine))
+
+
+def _list_split_matrices(shard: Shard) -> dict[int, tuple[int, int]]:
     part_counts = Counter(part.tensor for model_slice in shard.all_slices for part in model_slice.parts)
+    return {tensor: shape for tensor, shape in list_weight_matrices(shard.layout).items() if part_counts[tensor] > 1}
+
+
+def _flatten_whole_matrices(shard: Shard, change: FloatArray, seed: bytes, damping: float) -> None:
+    shapes, split_shapes = list_weight_matrices(shard.layout), _list_split_matrices(shard)
     matrices = [
         values.reshape(shapes[tensor])
         for tensor, values in shard.list_parts(change)
-        if tensor in shapes and part_counts[tensor] == 1
+        if tensor in shapes and tensor not in split_shapes
     ]
     large_matrices = [matrix for matrix in matrices if matrix.size >= _MIN_THREADED_SIZE]
     shard.map_in_threads(lambda matrix: _flatten_matrix(matrix, seed, damping), large_matrices)
     for matrix in matrices:
         if matrix.size < _MIN_THREADED_SIZE:
             _flatten_matrix(matrix, seed, damping)
-
-    def flatten_split_matrix(tensor: int) -> Reducing[None]:
-        matrix = SplitMatrix(shard, change, tensor, shapes[tensor])
-        if matrix.is_held:
-            yield from _flatten_in_subspace(matrix, seed, damping)
-        else:
-            for multiply in (matrix.multiply_transposed, matrix.multiply) * 2:
-                yield from multiply(np.empty((0, 0)))
-
-    run_together(shard, [flatten_split_matrix(tensor) for tensor in shapes if part_counts[tensor] > 1])
 
 
 class _LocalMatrix:

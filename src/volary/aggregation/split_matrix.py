@@ -1,6 +1,6 @@
 """Products with a matrix whose entries lie in several slices."""
 
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
@@ -23,22 +23,17 @@ _MANTISSA_BITS = 14
 class SplitMatrix:
     """The matrix is the sum of its parts, each padded with zeros, and so is each product."""
 
-    def __init__(self, shard: Shard, values: FloatArray, tensor: int, shape: tuple[int, int]) -> None:
-        self.shape, self._held_count = shape, len(shard.slices)
-        self._parts = {
-            index: part for index, each in enumerate(shard.all_slices) for part in each.parts if part.tensor == tensor
-        }
-        self._held_parts = {
-            position: (part, slice_values[part.values])
-            for position, slice_values in enumerate(shard.split_values(values))
-            for part in shard.slices[position].parts
-            if part.tensor == tensor
-        }
+    def __init__(
+        self,
+        shape: tuple[int, int],
+        parts: Mapping[int, Part],
+        held_values: Mapping[int, FloatArray],
+        held: Sequence[int],
+    ) -> None:
+        """`parts` and `held_values` are by slice index. `held` are the indices of all held slices."""
+        self.shape, self._parts, self._held_count = shape, parts, len(held)
+        self._held_parts = {held.index(index): (parts[index], values) for index, values in held_values.items()}
         self._rounded = {position: self._round_part(*held) for position, held in self._held_parts.items()}
-
-    @property
-    def is_held(self) -> bool:
-        return bool(self._held_parts)
 
     def multiply(self, operand: Table) -> Reducing[Table]:
         """Return the matrix times the rounded `operand`."""
@@ -83,26 +78,39 @@ class SplitMatrix:
         return padded.reshape(-1)[start : start + part.size]
 
 
+def find_parts(shard: Shard, tensor: int) -> dict[int, Part]:
+    """Return the parts of `tensor` by slice index."""
+    return {index: part for index, each in enumerate(shard.all_slices) for part in each.parts if part.tensor == tensor}
+
+
+def find_held_values(shard: Shard, values: FloatArray, tensor: int) -> dict[int, FloatArray]:
+    """Return views of the shard's `values` for the held parts of `tensor`, by slice index."""
+    held = zip(shard.collective.held_slices, shard.slices, shard.split_values(values), strict=True)
+    return {index: view[part.values] for index, each, view in held for part in each.parts if part.tensor == tensor}
+
+
+def run_alone(computation: Reducing[None]) -> None:
+    """Run a computation on all slices."""
+    result = None
+    while reduction := _advance(computation, result):
+        result = reduction.combine(reduction.partials)
+
+
 def run_together(shard: Shard, computations: Sequence[Reducing[None]]) -> None:
     """Advance `computations`, which yield equally many reductions, in threads and with one exchange per reduction."""
-
-    def advance(computation: Reducing[None], result: Arrays | None) -> Reduction | None:
-        try:
-            return next(computation) if result is None else computation.send(result)
-        except StopIteration:
-            return None
-
-    def run_alone(computation: Reducing[None]) -> None:
-        result = None
-        while reduction := advance(computation, result):
-            result = reduction.combine(reduction.partials)
-
     if shard.collective.is_local:  # Only one computation per thread then holds its operands.
         shard.map_in_threads(run_alone, computations)
         return
     results: Sequence[Arrays | None] = [None] * len(computations)
-    while reductions := list(filter(None, shard.map_in_threads(advance, computations, results))):
+    while reductions := list(filter(None, shard.map_in_threads(_advance, computations, results))):
         results = [get_result() for get_result in list(map(shard.collective.submit_reduction, reductions))]
+
+
+def _advance(computation: Reducing[None], result: Arrays | None) -> Reduction | None:
+    try:
+        return next(computation) if result is None else computation.send(result)
+    except StopIteration:
+        return None
 
 
 def _pack_columns(table: Table) -> Arrays:

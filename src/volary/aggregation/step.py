@@ -22,6 +22,8 @@ from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
+FIRST_CONDENSED_RULE_VERSION = 9
+
 
 @dataclass(frozen=True)
 class StepInput:
@@ -89,7 +91,8 @@ def run_step(
 
 def _create_shard(inputs: StepInput, rule: Rule, thread_count: int, exchange: Exchange | None) -> Shard:
     if isinstance(rule, SlicedRule):
-        return Shard(inputs.layout, get_slice_count(inputs.layout), exchange, thread_count)
+        is_condensed = inputs.seal.rule_version >= FIRST_CONDENSED_RULE_VERSION
+        return Shard(inputs.layout, get_slice_count(inputs.layout), exchange, thread_count, is_condensed)
     if exchange is not None:
         raise InputError(f"rule {inputs.seal.rule!r} at rule_version {inputs.seal.rule_version} takes no exchange")
     return Shard(inputs.layout, thread_count=thread_count)

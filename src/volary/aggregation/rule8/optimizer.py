@@ -18,7 +18,7 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
 from volary.aggregation.rule8.filter.rare_entries import bound_rare_entries
 from volary.aggregation.shard import Shard
-from volary.aggregation.spectrum import flatten_spectra
+from volary.aggregation.spectrum import flatten_and_measure
 from volary.codec.layout import FloatArray
 from volary.codec.slicing import is_lookup_table
 
@@ -75,7 +75,6 @@ def compute_step(
     step = batch.merge(votes / MAX_RECORD_WEIGHT, scales, bounds.limits, total_mass / MAX_RECORD_WEIGHT)
     bound_rare_entries(inputs, bounds, votes, masses, total_mass, step)
     amplification = min(AMPLIFICATION_PER_ROOT * math.sqrt(batch.update_count), MAX_SPECTRAL_AMPLIFICATION)
-    flatten_spectra(batch.shard, step, inputs.seal.seed, amplification)
     mean_norms = sum_in_order(votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms), axis=0) / total_mass
     max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.
     tables = {index: shape for index, (_, shape) in enumerate(batch.layout.tensor_shapes) if is_lookup_table(shape)}
@@ -83,7 +82,7 @@ def compute_step(
     limits = {index: row_limits[index] / math.sqrt(min(shape)) for index, shape in tables.items()}
     # Clipping for the expected rescaling leaves the norm to the other rows, without a second exchange of norms.
     _clip_entries(batch.shard, step, limits, 1 / min(math.sqrt(batch.update_count), max_rescaling))
-    absolute_sums, squared_norms = batch.shard.measure_tensors(step)
+    absolute_sums, squared_norms = flatten_and_measure(batch.shard, step, inputs.seal.seed, amplification)
     factors = np.minimum(divide_or_zero(mean_norms, np.sqrt(squared_norms)), max_rescaling)
     factors[list(tables)] *= table_factor
     batch.shard.update_parts(lambda tensor, values: np.multiply(values, np.float32(factors[tensor]), out=values), step)
