@@ -124,3 +124,8 @@ The burst itself comes from the test bed, whose trainers connect a minute early,
 
 The tail is no limit, because no version waits for a particular trainer. In the run of 3bdd73d3 on seed 9950, one machine's disk stalled for 51 s, and 26 trainers spent that time in `submit`
 with 100% of the samples on disk. That run was the fastest.
+
+## With default settings
+
+The questions: where does the time go with evaluation, an aggregator and rule 9, how much does each speed change gain there, and does the store carry 250 dense updates a second with two storage nodes down?
+A 32-core machine holds about 100 such trainers, so these need separate machines.
