@@ -35,6 +35,29 @@ def test_updates_respect_each_budget(trainer_count, payload_size, upload_seconds
     assert timer.is_update_reduced(expected_seconds, upload_seconds) == is_reduced
 
 
+@pytest.mark.parametrize(
+    ("trainer_count", "min_seconds", "version", "store_seconds", "expected_seconds"),
+    [
+        (100, None, 0, 0, 2),
+        (100, None, 128, 0, 2),
+        (100, None, 192, 0, 3.5),
+        (100, None, 10**6, 0, 5),
+        (100, 5, 0, 0, 5),
+        (1200, None, 0, 0, 2.4),
+        (1200, 1, 256, 0, 6),
+        (5000, None, 0, 0, 10),
+        (1200, None, 0, 9, 9),
+        (1200, None, 0, 1e9, 20),
+    ],
+)
+def test_interval_follows_the_version_and_the_store(
+    trainer_count, min_seconds, version, store_seconds, expected_seconds
+):
+    timer = start_timer(trainer_count, 24_000, min_seconds)
+    timer.record_head(version, store_seconds)
+    assert timer.get_due_time(0.1) == pytest.approx(expected_seconds)
+
+
 def test_late_update_is_full_and_the_next_is_reduced_again():
     timer = start_timer(10, 1_100_000)
     assert not timer.is_update_reduced(20, 0)

@@ -172,6 +172,8 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """False if this replica finds too few storage nodes ready, so that a client should not wait for them."""
     denied_storage_fingerprints: tuple[Hash, ...] = ()
     """Certificates of storage nodes in the roster that a lost roster has revoked."""
+    submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0
+    """The store keeps up with one update of each trainer in this time."""
 
 
 def combine_nonces(nonces: Sequence[str]) -> str:
@@ -223,6 +225,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     """Its step waits for payloads that it lacks, so another replica should compute the step too."""
     unreachable_storage_ids: tuple[str, ...] = ()
     """The storage nodes that do not answer this replica."""
+    save_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
+    """The median time that it recently took to save an update, without the upload. None: it saved none."""
 
 
 class Status(msgspec.Struct, frozen=True):

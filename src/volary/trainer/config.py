@@ -8,7 +8,6 @@ import msgspec
 from volary.client.relay import RelayConfig
 from volary.configuration import ClientConfig
 from volary.protocol.privacy import PrivacyPolicy
-from volary.trainer.submit_interval import MIN_INTERVAL_SECONDS
 
 __all__ = ["RelayConfig", "TrainerConfig"]
 
@@ -22,8 +21,9 @@ class TrainerConfig(ClientConfig, frozen=True, kw_only=True):
     """A call that needs the store raises UnavailableError after it was unreachable for this long."""
     checkpoint_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 120.0
     """After a crash, the downloads of at most this interval are repeated, except slow downloads of deltas."""
-    min_submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = MIN_INTERVAL_SECONDS
-    """`should_submit()` is true this long after an update, or later with a large roster or model, or a slow link."""
+    min_submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """`should_submit()` is true this long after an update, or later with a large roster or model, a slow link or a
+    busy store. None: 5 s, and from 2 s during the first versions."""
     history_versions: Annotated[int, msgspec.Meta(ge=0)] = 512
     """A rollback by up to this many versions, or to a recent pin, needs no download. 0: keep no history on disk."""
     privacy: PrivacyPolicy | None = None

@@ -30,7 +30,7 @@ class SessionConnection:
     """Implements `Connection`. Once `is_stopped()` is true, a wait for the store raises WaitCancelledError."""
 
     def __init__(
-        self, session: Session, member_id: str, is_stopped: Callable[[], bool], min_submit_interval: float
+        self, session: Session, member_id: str, is_stopped: Callable[[], bool], min_submit_interval: float | None
     ) -> None:
         self.session = session
         self._shared = session.shared
@@ -68,6 +68,7 @@ class SessionConnection:
     def get_last_status(self) -> StoreStatus:
         shared = self._shared
         head, now = shared.head, time.monotonic()
+        self._timer.record_head(head.head.version, head.response.submit_interval_seconds)
         is_reduced = self._timer.is_update_reduced(now, shared.upload_seconds)
         return StoreStatus(
             head.head.version,

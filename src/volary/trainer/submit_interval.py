@@ -5,16 +5,16 @@ store and the links allow.
 """
 
 import math
+import random
 
 from volary.codec.sparse import DEFAULT_DENSITY
+from volary.protocol.submit_rate import DESIGN_INTERVAL_SECONDS, compute_interval_share, compute_roster_interval
 
 FIRST_SHARE_RANGE = (0.5, 1.5)
+STORE_SHARE_RANGE = (0.5, 1.5)
+"""Of the time that a busy store adds, drawn per update. Otherwise its changes would align the trainers into bursts."""
 MIN_INTERVAL_SECONDS = 5.0
-"""A version takes about 2 s to commit and reach the trainers. Shorter intervals would also spend `max_staleness`."""
-DESIGN_INTERVAL_SECONDS = 20.0
-"""The store is sized for one update per trainer in this time, at any roster size and up to 50M parameters."""
-UPDATES_PER_SECOND = 200
-"""Of all trainers: 80% of what the store is sized for. The next limit bounds their bytes."""
+"""Sustained. Shorter intervals would spend `max_staleness` before a loop that submits every few minutes does so."""
 TRAINER_BYTES_PER_SECOND = 55_000
 INTERVAL_PER_UPLOAD = 4
 """Trainers that share a link lengthen each other's uploads, and so their own intervals, before they saturate it."""
@@ -32,9 +32,16 @@ class SubmitTimer:
     Each `upload_seconds` is the duration of the last upload, scaled to a full update.
     """
 
-    def __init__(self, min_seconds: float, first_share: float) -> None:
+    def __init__(self, min_seconds: float | None, first_share: float) -> None:
+        """`min_seconds` of None is MIN_INTERVAL_SECONDS, and less during the first versions."""
         self._min_seconds, self._first_share, self._share = min_seconds, first_share, first_share
         self._start_time, self._trainer_count, self._payload_size, self._full_size = math.inf, 0, 0, 0
+        self._version, self._store_seconds = math.inf, 0.0
+        self._rng, self._store_share = random.Random(first_share), 1.0
+
+    def record_head(self, version: int, store_seconds: float) -> None:
+        """`store_seconds` is the interval that a replica asks for. It is unsigned, so it has a limit."""
+        self._version, self._store_seconds = version, min(store_seconds, DESIGN_INTERVAL_SECONDS)
 
     def record_start(self, now: float, trainer_count: int, payload_size: int) -> None:
         """The first work begins. `payload_size` is that of a full update."""
@@ -44,6 +51,7 @@ class SubmitTimer:
     def record_update(self, now: float, trainer_count: int, payload_size: int, upload_seconds: float) -> None:
         is_late = now > self._start_time + FIRST_SHARE_RANGE[1] * self._get_interval(upload_seconds)
         self._share = self._first_share if is_late else 1.0
+        self._store_share = self._rng.uniform(*STORE_SHARE_RANGE)
         self._start_time, self._trainer_count, self._payload_size = now, trainer_count, payload_size
 
     def get_due_time(self, upload_seconds: float) -> float:
@@ -60,7 +68,10 @@ class SubmitTimer:
         return max(self._get_min_interval(), _compute_link_interval(payload_size, size_share * upload_seconds))
 
     def _get_min_interval(self) -> float:
-        return max(self._min_seconds, min(self._trainer_count / UPDATES_PER_SECOND, DESIGN_INTERVAL_SECONDS))
+        default_seconds = MIN_INTERVAL_SECONDS * compute_interval_share(self._version)
+        min_seconds = default_seconds if self._min_seconds is None else self._min_seconds
+        roster_seconds = compute_roster_interval(self._trainer_count, self._version)
+        return max(min_seconds, roster_seconds + self._store_share * max(0.0, self._store_seconds - roster_seconds))
 
     def _can_reduce(self, upload_seconds: float) -> bool:
         full_interval = _compute_link_interval(self._full_size, upload_seconds)

@@ -36,6 +36,7 @@ from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 from volary.store.shards.nodes import StorageNodes
+from volary.store.submit.pacer import SubmitPacer
 
 
 @dataclass(kw_only=True)
@@ -45,6 +46,7 @@ class HeadApi:
     fresh_heads: FreshHeads
     ledger: Ledger
     pacing: Pacing
+    pacer: SubmitPacer
     snapshots: Snapshots
     archive: Archive
     outcomes: Outcomes
@@ -93,6 +95,7 @@ class HeadApi:
             nonces=nonces,
             is_storage_active=self.storage.is_active,
             denied_storage_fingerprints=self.storage.denied_fingerprints,
+            submit_interval_seconds=round(self.pacer.interval_seconds, 2),
         )
         return create_json_response(response)
 

@@ -119,6 +119,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             certifier=replica.certifier,
             ledger=replica.ledger,
             pacing=replica.pacing,
+            pacer=replica.submissions.pacer,
             contacts=replica.contacts,
             snapshots=replica.snapshots,
             archive=replica.archive,

@@ -15,7 +15,7 @@ from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
-from volary.protocol.roster import Roster, decode_roster
+from volary.protocol.roster import Role, Roster, decode_roster
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
@@ -356,7 +356,14 @@ class Replica:
             rule_version=RULE_VERSION,
             is_fetching_payloads=self.committer.is_fetching_payloads,
             unreachable_storage_ids=tuple(sorted(self.storage.inventories.select_nodes("unreachable"))),
+            save_seconds=self.submissions.pacer.save_seconds,
         )
+
+    async def update_submit_interval(self) -> None:
+        view = self.ledger.view
+        trainer_count = len(view.roster.select_members(Role.TRAINER))
+        replicas = self.list_replica_health()
+        self.submissions.pacer.update_interval(time.monotonic(), replicas, trainer_count, view.head.version)
 
     def list_replica_health(self) -> list[ReplicaHealth]:
         """This replica comes first."""

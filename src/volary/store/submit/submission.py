@@ -7,6 +7,7 @@ decided after a barrier read.
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -24,6 +25,7 @@ from volary.store.blobs.directory import Blob
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
+from volary.store.submit.pacer import SubmitPacer
 from volary.store.submit.save_limiter import SaveLimiter
 
 INLINE_VALIDATION_BYTES = 128 * 1024
@@ -38,6 +40,8 @@ class _Upload(NamedTuple):
     payload: bytes | None
     """None: it is on the storage nodes."""
     signature: Signature | None
+    start_time: float
+    """Monotonic time of the request, plus the duration of the transfer, which the sender controls."""
 
 
 class Submissions:
@@ -51,6 +55,7 @@ class Submissions:
         """By trainer: the ID of the update that is being saved, and its task."""
         self._limiter = SaveLimiter(self._max_payload_size)
         self._saved_count = 0
+        self.pacer = SubmitPacer()
 
     async def close(self) -> None:
         await cancel_tasks(task for _, task in self._saves.values())
@@ -75,7 +80,7 @@ class Submissions:
             message = f"payload_size is {query.payload_size}, the limit is {self._max_payload_size}"
             raise RefusalError(Reason.PAYLOAD_TOO_LARGE, message)
         self._ledger.view.check_writable()
-        task = self._find_save(update_id, header.trainer)
+        task, start_time = self._find_save(update_id, header.trainer), time.monotonic()
         if task is None and not self._limiter.has_capacity():
             admission = asyncio.create_task(self._limiter.wait_for_capacity())
             try:
@@ -84,7 +89,8 @@ class Submissions:
                 admission.cancel()
             task = self._find_save(update_id, header.trainer)
         if task is None and await self._needs_payload(update_id, header, is_retry=query.offset > 0):
-            upload = _Upload(await receive_payload(), signature)
+            wait_seconds = time.monotonic() - start_time
+            upload = _Upload(await receive_payload(), signature, time.monotonic() - wait_seconds)
             task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, upload)
         if task is not None:
             await self._wait_for_task(task, send_interim_response, f"update {update_id} is received and queued")
@@ -145,6 +151,7 @@ class Submissions:
                 # A roster in between may have refused the update, and its payload may have been collected then.
                 roster_hash = await self._store_payload(update_id, header, upload)
         self._saved_count += 1
+        self.pacer.observe_save(now := time.monotonic(), now - upload.start_time)
 
     def _get_fingerprints(self, trainer: str) -> set[str]:
         member = self._ledger.view.roster.members.get(trainer)

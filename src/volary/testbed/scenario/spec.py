@@ -18,7 +18,6 @@ from volary.testbed.attacks import Placement
 from volary.testbed.models import REFERENCE_MODEL
 from volary.testbed.scenario.faults import NAMESPACE_KINDS, FaultSpec, RandomFaults, Target, needs_unsharded_store
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
-from volary.trainer.submit_interval import MIN_INTERVAL_SECONDS
 
 DEMO_SCENARIO_PATH = Path(__file__).with_name("demo.toml")
 MAX_TRAINER_COUNT = 10_000
@@ -92,7 +91,7 @@ class WorkSection(Section, frozen=True, kw_only=True):
     periods: tuple[PeriodRange, ...] = (PeriodRange(min_seconds=2, max_seconds=8),)
     step_count: PositiveCount = DEFAULT_STEP_COUNT
     """Local steps in one work period."""
-    min_submit_interval_seconds: Duration = MIN_INTERVAL_SECONDS
+    min_submit_interval_seconds: Duration | None = None
     """Of the SDK. With a value above the periods, trainers send partial work only if the store lacks updates."""
     optimizer: OptimizerConfig = OptimizerConfig()
     checkpoint_interval_seconds: Duration | None = None
