@@ -104,6 +104,7 @@ class Ledger:
             concurrency=INBOX_WRITE_CONCURRENCY,
             max_batch_size=MAX_BATCH_SIZE,
             stagger_seconds=REQUEST_STAGGER_SECONDS,
+            staggers_if_idle=True,
         )
         self._needs_reload = False
         self.refresh_time = float("-inf")
