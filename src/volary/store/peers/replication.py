@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import functools
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -25,8 +26,9 @@ from volary.store.shards.nodes import StorageNodes
 MAX_SEARCH_COUNT = 8192
 
 _MAX_NAMES_PER_REQUEST = 1024
-_TARGET_REQUEST_SECONDS = 1.0
-"""Sets the size of a batch, so that a slow peer receives small ones."""
+_TARGET_REQUEST_SECONDS = 6.0
+"""Sets the size of a batch. It is far above the latency of an overloaded peer, or the batches would never grow."""
+_MAX_BATCH_GROWTH = 4
 _SINGLE_FETCH_COUNT = 32
 """Blobs that are requested singly, after which batches are tried again if any of them has arrived."""
 _BATCH_PENALTY_SECONDS = 300.0
@@ -175,13 +177,13 @@ class ReplicatedBlobs:
         may_fetch_batches = True
         while missing_names:
             if may_fetch_batches:
-                missing_names = await self._fetch_from_all_peers(kind, missing_names)
+                missing_names = await self.fetch_in_batches(kind, missing_names)
             single_names = [missing_names.pop() for _ in range(min(len(missing_names), _SINGLE_FETCH_COUNT))]
             await map_concurrently(fetch_blob, single_names, concurrency=4)
             may_fetch_batches = any(name not in errors for name in single_names)
         return errors
 
-    async def _fetch_from_all_peers(self, kind: BlobKind, missing_names: set[str]) -> set[str]:
+    async def fetch_in_batches(self, kind: BlobKind, missing_names: set[str]) -> set[str]:
         """Request batches until a round stores nothing. Return the names that are still missing."""
         previous_names: set[str] = set()
         while missing_names and missing_names != previous_names:
@@ -202,6 +204,7 @@ class ReplicatedBlobs:
                 body = await self._peers.fetch_resource(
                     peer, f"/v1/peer/reads/{kind}", BATCH_LIMITS, encode_object(batch)
                 )
+                seconds = time.monotonic() - start_time
                 contents: list[bytes | None] = decode_object(body or b"", _Batch)
                 received = list(zip(batch, contents, strict=False))
                 blobs = [Blob(kind, name, memoryview(data)) for name, data in received if data is not None]
@@ -216,8 +219,8 @@ class ReplicatedBlobs:
             await self.store_locally(*blobs)
             if not blobs:
                 return
-            factor = 4 if time.monotonic() - start_time < _TARGET_REQUEST_SECONDS else 1
-            batch_size = min(factor * len(received), _MAX_NAMES_PER_REQUEST)
+            factor = _TARGET_REQUEST_SECONDS / max(seconds, _TARGET_REQUEST_SECONDS / _MAX_BATCH_GROWTH)
+            batch_size = min(math.ceil(factor * len(received)), _MAX_NAMES_PER_REQUEST)
 
     async def select_missing(self, kind: BlobKind, names: Iterable[str]) -> set[str]:
         return await asyncio.to_thread(self.directory.select_missing, kind, names)

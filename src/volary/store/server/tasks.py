@@ -173,7 +173,7 @@ class ReplicaTasks:
         if 0 not in await replica.snapshots.list_intact_versions():
             bundle = await asyncio.to_thread(read_genesis_directory, replica.config.genesis_directory)
             await replica.snapshots.store_model(0, bundle.model)
-        await replica.repair.fetch_payloads(list(replica.ledger.view.pending))
+        await replica.repair.fetch_pending_payloads()
         # Blobs that no reachable replica holds must not keep this replica from forming a majority.
         with contextlib.suppress(*RETRYABLE_ERRORS):
             async with asyncio.timeout(_STARTUP_CHAIN_CHECK_SECONDS):

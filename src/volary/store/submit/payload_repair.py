@@ -3,11 +3,13 @@
 It also finds the payloads that are destroyed or unreachable.
 """
 
+import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Sequence
 
-from volary.concurrency import map_concurrently
+from volary.concurrency import RETRYABLE_ERRORS, map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import UnavailableError
 from volary.store.chain.outcomes import Outcomes
@@ -24,6 +26,7 @@ NODE_GRACE_SECONDS = 10.0
 
 _MIN_OUTAGE_SECONDS = 10.0
 _MAX_SINGLE_SEARCH_COUNT = 16
+_BATCH_FETCH_SECONDS = 10.0
 
 
 class PayloadRepair:
@@ -58,6 +61,14 @@ class PayloadRepair:
             await self.fetch_payloads(list(overdue_ids))
         if readable_ids := self._blobs.storage.select_readable(overdue_ids):
             await map_concurrently(self._fetch_payload, readable_ids & await self.list_unfetched())
+
+    async def fetch_pending_payloads(self) -> None:
+        """For a start. A step fetches singly instead, since one faulty peer can hold up a batch."""
+        update_ids = list(self._ledger.view.pending)
+        if len(missing_ids := await self._blobs.select_missing(BlobKind.UPDATE, update_ids)) > _MAX_SINGLE_SEARCH_COUNT:
+            with contextlib.suppress(*RETRYABLE_ERRORS):
+                await asyncio.wait_for(self._blobs.fetch_in_batches(BlobKind.UPDATE, missing_ids), _BATCH_FETCH_SECONDS)
+        await self.fetch_payloads(update_ids)
 
     async def fetch_payloads(self, update_ids: Sequence[str], needs_local_copy: bool = False) -> list[str]:
         """Copy the payloads that neither this replica nor the storage nodes have. Return the IDs that both lack."""
