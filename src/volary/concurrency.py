@@ -120,8 +120,10 @@ class Notifier:
 
     def __init__(self) -> None:
         self._waiters: set[asyncio.Future[None]] = set()
+        self.notification_count = 0
 
     def notify_all(self) -> None:
+        self.notification_count += 1
         _wake_waiters(self._waiters)
 
     async def wait(self, timeout: float) -> None:
@@ -145,6 +147,7 @@ class PacedNotifier(Notifier):
         self._due_waiters: deque[asyncio.Future[None]] = deque()
 
     def notify_all(self) -> None:
+        self.notification_count += 1
         is_waking = bool(self._due_waiters)
         self._due_waiters.extend(self._waiters)
         self._waiters.clear()
@@ -207,8 +210,12 @@ async def run_periodically(
     last_error = None
     while True:
         try:
+            notification_count = trigger and trigger.notification_count
             await action()
             last_error = None
+            if trigger and trigger.notification_count != notification_count:  # It fired during the action.
+                await asyncio.sleep(0)
+                continue
         except RETRYABLE_ERRORS as error:
             if str(error) != last_error:
                 logger.warning("task will retry", extra={"task": action.__qualname__, "error": str(error)})

@@ -1,6 +1,8 @@
 import asyncio
 
-from volary.concurrency import Batcher, PacedNotifier
+import pytest
+
+from volary.concurrency import Batcher, Notifier, PacedNotifier, run_periodically
 
 
 async def yield_to_loop():
@@ -48,3 +50,17 @@ async def test_paced_notifier_wakes_every_waiter_in_batches():
         notifier.notify_all()
         await (asyncio.gather(*tasks) if expected_count == len(tasks) else yield_to_loop())
         assert sum(not task.cancel() for task in tasks) == expected_count
+
+
+async def test_a_trigger_that_fires_during_the_action_repeats_it():
+    trigger, runs = Notifier(), asyncio.Queue()
+
+    async def run_action():
+        if runs.empty():
+            trigger.notify_all()
+        runs.put_nowait(None)
+        if runs.qsize() == 2:
+            raise LookupError
+
+    with pytest.raises(LookupError):
+        await asyncio.wait_for(run_periodically(run_action, 3600, trigger), 60)

@@ -1,5 +1,6 @@
 import pytest
 
+from tests.support.step_driver import run_drivers_inline
 from volary.client import storage_nodes
 from volary.storage import disk, node, scatter, submission
 from volary.store.commit import sharded_step
@@ -14,6 +15,7 @@ def tolerate_slow_nodes(monkeypatch):
 
     test_default_timeouts.py checks the default values.
     """
+    run_drivers_inline(monkeypatch)
     call_node = StorageCalls.call_node
 
     async def call_without_stall_timeout(calls, node_id, path, message, response_type, stall_timeout=None, *arguments):

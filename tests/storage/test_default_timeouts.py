@@ -12,13 +12,16 @@ import pytest
 from tests.storage.test_endpoints import BUSY, create_endpoints, record_head
 from tests.support.interleaving.loop import VirtualLoop
 from tests.support.slices import SLICED_LAYOUT
+from tests.support.step_driver import InlineDriver
 from volary import retry
 from volary.client import failover, storage_nodes
+from volary.concurrency import Notifier
 from volary.protocol.errors import Reason, UnavailableError
 from volary.protocol.messages import Refusal
 from volary.protocol.storage import RegistrationResult, StepProgress
 from volary.storage import disk, scatter, submission
 from volary.store.commit import sharded_step
+from volary.store.commit.step_driver import StepDriver
 from volary.store.shards import inventories, nodes, rounds
 from volary.store.submit import payload_repair
 
@@ -137,17 +140,25 @@ def test_a_quick_read_gives_each_node_2_seconds_and_then_skips_it(loop):
         assert loop.time() == 3 * 2
 
 
-def test_nodes_that_never_compute_fail_the_step_after_15_seconds_and_are_left_out_for_60(loop):
+def create_sharded_step(monkeypatch, storage, compute_version):
+    """Return a function that runs an attempt of a step, and one that tells whether the nodes get another."""
+    monkeypatch.setattr(StepDriver, "_compute_version", compute_version)
+    monkeypatch.setattr(sharded_step, "is_sliced", lambda _: True)
+    pending = {"update": SimpleNamespace(header="header")}
+    ledger = SimpleNamespace(view=SimpleNamespace(pending=pending), changed=Notifier())
+    blobs = SimpleNamespace(storage=storage, directory=SimpleNamespace(select_missing=lambda _, names: set(names)))
+    driver = InlineDriver(None, storage.calls, copy_message=lambda message, _: message)
+    step = sharded_step.ShardedStep(blobs, ledger, create_membership(3), lambda: asyncio.sleep(0, driver))
+    buffer = SimpleNamespace(seal=SimpleNamespace(version=1))
+    return lambda: step.run_step(buffer, ["update"], lambda: True), lambda: step.is_preferred(buffer, ["update"])
+
+
+def test_nodes_that_never_compute_fail_the_step_after_15_seconds_and_are_left_out_for_60(loop, monkeypatch):
     storage = create_ready_nodes(3)
     storage.calls.call_node = lambda *_: asyncio.sleep(0.5, StepProgress(1, [], []))
-
-    async def run_round():
-        step = rounds.Rounds(storage, ["update"], lambda *_: asyncio.sleep(0), lambda: True)
-        async with contextlib.aclosing(step):
-            await step.run_round(b"input")
-
+    run_step, _ = create_sharded_step(monkeypatch, storage, lambda driver, request, step: step.run_round(b"input"))
     with pytest.raises(UnavailableError, match="no two storage nodes agreed"):
-        loop.run_until_complete(run_round())
+        loop.run_until_complete(run_step())
     assert 15 < loop.time() <= 15 + rounds.HOLD_SECONDS
     advance_time(loop, 59.9)
     assert not storage.can_compute_step
@@ -155,20 +166,28 @@ def test_nodes_that_never_compute_fail_the_step_after_15_seconds_and_are_left_ou
     assert storage.can_compute_step
 
 
-def test_all_attempts_of_a_step_on_the_nodes_share_30_seconds(loop):
-    step = sharded_step.ShardedStep(create_ready_nodes(3), None, None, None)
-    buffer = SimpleNamespace(seal=SimpleNamespace(version=1))
-
+def test_all_attempts_of_a_step_on_the_nodes_share_30_seconds(loop, monkeypatch):
     async def fail_rounds(*_):
         await asyncio.sleep(20)
         raise UnavailableError("the nodes disagree")
 
-    step._run_rounds = fail_rounds
+    run_step, is_preferred = create_sharded_step(monkeypatch, create_ready_nodes(3), fail_rounds)
     for message in ("disagree", "took over"):
+        assert is_preferred()
         with pytest.raises(UnavailableError, match=message):
-            loop.run_until_complete(step.run_step(buffer, ["update"], lambda: True))
+            loop.run_until_complete(run_step())
     assert loop.time() == 30
-    assert not loop.run_until_complete(step.is_preferred(buffer, ["update"]))
+    assert not is_preferred()
+
+
+def test_a_driver_that_does_not_answer_is_closed_after_35_seconds(loop, monkeypatch):
+    closing_times = []
+    monkeypatch.setattr(InlineDriver, "post_message", lambda *_: None)
+    monkeypatch.setattr(InlineDriver, "close", lambda _: asyncio.sleep(0, closing_times.append(loop.time())))
+    run_step, is_preferred = create_sharded_step(monkeypatch, create_ready_nodes(3), None)
+    with pytest.raises(UnavailableError, match="the step driver failed: TimeoutError"):
+        loop.run_until_complete(run_step())
+    assert (closing_times, is_preferred()) == ([35], False)
 
 
 def test_a_restarted_replica_waits_10_seconds_for_unreachable_nodes(loop):

@@ -1,5 +1,6 @@
 """One storage node mutates each field of each answer to the replicas and the other nodes."""
 
+import asyncio
 import contextlib
 import itertools
 import random
@@ -55,6 +56,10 @@ async def test_mutated_answer_changes_no_result(store):
     node_id, [(update_id, mask)] = cluster.get_node_id(0), store.masks
     expected_envelope = await wait_until(lambda: storage.fetch_envelope(update_id))
 
+    def create_rounds():
+        nodes = cluster.replicas[0].sharded_step._describe_nodes([update_id])
+        return Rounds(nodes, storage.calls, lambda *_: asyncio.sleep(0))
+
     async def check_inventory():
         with contextlib.suppress(UnavailableError):
             await storage.inventories._poll_node(node_id, _Follower())
@@ -68,22 +73,19 @@ async def test_mutated_answer_changes_no_result(store):
     async def check_step_call():
         """The worker's second call ends it. One node's votes decide no slice."""
 
-        async def provide_slices(*_):
-            rounds._inputs.append(b"input")
-            rounds._input_hashes.append(compute_hash(b"input"))
-
         def answer_once(_):
             rounds._failed_ids = {node_id}
             return lie
 
-        rounds = Rounds(storage, [update_id], provide_slices, lambda: True)
+        rounds = create_rounds()
+        rounds._inputs, rounds._input_hashes = [b"input"], [compute_hash(b"input")]
         rounds._failed_ids, lie = set(), liar.lies[messages.STEPS_PATH]
         liar.lies[messages.STEPS_PATH] = lie if lie is ENDLESS else answer_once
         await rounds._run_worker(node_id, storage.get_usual_mask(node_id) or mask)
         assert not any(map(rounds._find_agreed_hash, range(mask.bit_count())))
 
     async def check_outputs():
-        rounds = Rounds(storage, [update_id], None, lambda: True)
+        rounds = create_rounds()
         await rounds._fetch_outputs(node_id, [compute_hash(b"output")])
         assert all(compute_hash(output) == name for name, output in rounds._outputs.items())
 

@@ -28,10 +28,18 @@ class BlobCache:
         """Concurrent reads of one blob share the work."""
         if (key := (kind, name, is_compressed)) in self._blobs:
             return self._blobs.setdefault(key, self._blobs.pop(key))
+        return await asyncio.shield(self._start_fetch(key))
+
+    def prefetch_delta(self, name: str) -> None:
+        """Every bank asks for a new version's delta one round trip after it has the head."""
+        if (key := (BlobKind.DELTA, name, False)) not in self._blobs:
+            self._start_fetch(key)
+
+    def _start_fetch(self, key: _Key) -> asyncio.Task[bytes]:
         if key not in self._fetches:
             self._fetches[key] = asyncio.create_task(self._fetch_blob(*key))
             self._fetches[key].add_done_callback(lambda _: retrieve_exception(self._fetches.pop(key)))
-        return await asyncio.shield(self._fetches[key])
+        return self._fetches[key]
 
     async def _fetch_blob(self, kind: BlobKind, name: str, is_compressed: bool) -> bytes:
         data = await self._client.get_blob(kind, name)

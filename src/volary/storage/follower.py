@@ -16,7 +16,7 @@ from volary.codec.layout import Layout
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_server_context
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Genesis
+from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Signed
@@ -45,7 +45,8 @@ class StoreFollower:
         self.client = client
         self.layout = layout
         self.membership = membership
-        self._head_version = -1
+        self.manifest: Manifest | None = None
+        """Of the certified head."""
         self._poll_time = -math.inf
 
     @property
@@ -53,12 +54,12 @@ class StoreFollower:
         return time.monotonic() - self._poll_time < MAX_ROSTER_AGE_SECONDS
 
     async def follow_store(self) -> None:
-        head = await self.client.poll_head(self._head_version, _ROSTER_POLL_SECONDS)
+        head = await self.client.poll_head(self.manifest.version if self.manifest else -1, _ROSTER_POLL_SECONDS)
         await self.client.follow_roster(head.response.roster_hash)
         signed = self.client.signed_roster
         if signed and self.client.roster and self.client.roster.number >= self.membership.roster.number:
             self.membership.adopt_roster(encode_object(signed))
-        self._head_version, self._poll_time = head.head.version, time.monotonic()
+        self.manifest, self._poll_time = head.manifest, time.monotonic()
 
     def serve_routes(
         self, routes: Iterable[Route], refusals: Counter, accept_connections: Acceptor, max_roster_age: float

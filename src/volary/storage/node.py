@@ -25,7 +25,7 @@ from volary.storage.dispatch import GatewayMonitor, create_channel, dispatch_con
 from volary.storage.follower import FOLLOW_INTERVAL, StoreFollower, open_follower
 from volary.storage.gateway import GatewaySettings, run_gateway_process
 from volary.storage.slice_log import SCRUB_INTERVAL, SliceLog
-from volary.storage.step_sessions import StepSessions
+from volary.storage.step_sessions import PRELOAD_INTERVAL, StepSessions
 from volary.store.ledger.membership import ROSTER_NAME
 from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.shards.calls import StorageCalls
@@ -78,10 +78,15 @@ class StorageNode:
             return "disk_failing" if self.log.disk.is_failing else "disk_full"
         return "read_errors" if self.log.has_unreadable_records else "ready"
 
+    async def follow_store(self) -> None:
+        await self.follower.follow_store()
+        if manifest := self.follower.manifest:
+            self.sessions.end_committed_sessions(manifest.version)
+
     async def maintain_resources(self) -> None:
         self.gateway_monitor.send_health(self.get_health(), self.follower.membership.denied_fingerprints)
         await self.sessions.end_idle_sessions()
-        await self.sessions.start_spare_child()
+        await self.sessions.start_spare_child(self.follower.membership.roster.parameters.buffer_size)
 
 
 async def _supervise_gateway(
@@ -125,7 +130,8 @@ async def run_storage_node(
 
         await run_until_error(
             _supervise_gateway(start_gateway, node.gateway_monitor),
-            run_periodically(follower.follow_store, FOLLOW_INTERVAL),
+            run_periodically(node.follow_store, FOLLOW_INTERVAL),
+            run_periodically(node.sessions.preload_updates, PRELOAD_INTERVAL),
             run_periodically(node.maintain_resources, _MAINTENANCE_INTERVAL),
             run_periodically(node.log.disk.probe_disk, PROBE_INTERVAL),
             run_periodically(node.log.retry_unreadable_records, _READ_RETRY_INTERVAL),

@@ -97,7 +97,7 @@ class SimulatedReplica:
             self._list_health,
             None,
             None,
-            ShardedStep(blobs.storage, blobs, ledger, step_process),
+            ShardedStep(blobs, ledger, None, None),
         )
 
     def _list_health(self):

@@ -1,4 +1,4 @@
-"""A child process that answers one message at a time, away from the parent's interpreter lock.
+"""A child process that exchanges messages with its parent, away from the parent's interpreter lock.
 
 Messages on its standard input and output are stored objects behind a length prefix. It exits at end of input.
 """
@@ -13,6 +13,7 @@ from typing import Any, Self, TypeVar
 
 from threadpoolctl import threadpool_limits
 
+from volary.event_loop import tune_collector
 from volary.logs import configure_logging
 from volary.protocol.encoding import append_object, decode_object
 
@@ -37,7 +38,10 @@ class ChildProcess:
     def __init__(self, process: asyncio.subprocess.Process, channel: socket.socket) -> None:
         self._process, self._channel = process, channel
         self._executor = ThreadPoolExecutor(1, "child")
-        self._is_computing = False
+        self._sender = ThreadPoolExecutor(1, "child sender")
+        self._is_closed = False
+        self._call_count = 0
+        """Of the calls that have not returned an answer."""
 
     @classmethod
     async def start(cls, module: str, *arguments: str) -> Self:
@@ -50,25 +54,42 @@ class ChildProcess:
         return cls(process, channel)
 
     @property
+    def has_exited(self) -> bool:
+        return self._process.returncode is not None
+
+    @property
     def is_idle(self) -> bool:
-        """False if the process has exited, or the last call has failed or was cancelled."""
-        return not self._is_computing and self._process.returncode is None
+        """False if the process has exited, or a call is running, has failed or was cancelled."""
+        return not self._call_count and not self.has_exited
 
     async def close(self) -> None:
+        self._is_closed = True
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
         with contextlib.suppress(OSError):
             self._channel.shutdown(socket.SHUT_RDWR)  # The thread's transfer fails at once.
         self._executor.shutdown()
+        self._sender.shutdown()
         self._channel.close()
         await self._process.wait()
 
     async def call(self, message: object, response_type: type[T]) -> T:
-        """Raise OSError if the process has exited."""
-        self._is_computing = True
+        """Raise OSError if the process has exited. Concurrent calls are answered in their order."""
+        self._call_count += 1
         data = await asyncio.wrap_future(self._executor.submit(self._exchange, _encode_message(message)))
-        self._is_computing = False
+        self._call_count -= 1
         return decode_object(data, response_type)
+
+    def post_message(self, message: object) -> None:
+        """For a child whose messages are no answers to calls. `receive_message` reports a failure."""
+        if not self._is_closed:
+            self._sender.submit(self._channel.sendall, _encode_message(message))
+
+    async def receive_message(self, message_type: Any) -> Any:
+        """Raise OSError if the process has exited. After a cancellation, the caller must close the process."""
+        if self._is_closed:
+            raise ConnectionResetError("the child process is closed")
+        return decode_object(await asyncio.wrap_future(self._executor.submit(self._receive_body)), message_type)
 
     def end_step(self) -> None:
         """Make an idle process leave its step, if it is in one."""
@@ -78,6 +99,9 @@ class ChildProcess:
 
     def _exchange(self, data: bytearray) -> bytes:
         self._channel.sendall(data)
+        return self._receive_body()
+
+    def _receive_body(self) -> bytes:
         return self._receive_bytes(int.from_bytes(self._receive_bytes(_LENGTH_SIZE), "little"))
 
     def _receive_bytes(self, size: int) -> bytes:
@@ -94,6 +118,7 @@ def prepare_child() -> None:
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     configure_logging()
     threadpool_limits(1)
+    tune_collector(None)
 
 
 def receive_message(message_type: Any) -> Any:

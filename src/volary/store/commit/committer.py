@@ -15,7 +15,7 @@ import msgspec
 
 from volary.aggregation.step import StepResult
 from volary.aggregator.recomputation import list_entries
-from volary.concurrency import Batcher, Notifier, cancel_tasks, map_concurrently
+from volary.concurrency import RETRYABLE_ERRORS, Batcher, Notifier, cancel_tasks, map_concurrently
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal, VersionRecord
@@ -83,6 +83,7 @@ class Committer:
         self._steps = Batcher(self._compute_batch, concurrency=1, max_batch_size=2**31)
         self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
+        self._stored_result: StepResult | None = None
         self._assembly_wait: tuple[int, float] | None = None
         """A version, and the monotonic time from which peers are asked to assemble its updates."""
         self.is_fetching_payloads = False
@@ -109,6 +110,7 @@ class Committer:
         await self._commits.close()
         await self._steps.close()
         await self._step_process.close()
+        await self._sharded_step.close()
 
     async def commit_sealed_buffer(self, seal: Seal) -> None:
         """Compute and commit the version of `seal` if it is the current one. Cancelling the call stops no step."""
@@ -117,6 +119,11 @@ class Committer:
     async def compute_sealed_buffer(self, seal: Seal) -> None:
         """Like `commit_sealed_buffer`, but only so that this replica can sign another one's result."""
         await self._steps.enqueue(seal)
+        if self._computed is not None and (result := self._computed[1]) is not self._stored_result:
+            self._stored_result = result
+            # The replica that commits then only asks whether this one has the delta, instead of sending it.
+            with contextlib.suppress(RefusalError):
+                await self._blobs.store_locally(*_list_blobs(result))
 
     async def wait_for_step(self, version: int) -> str | None:
         """Return the manifest hash of `version` once this replica has computed it, or None if it is not sealed."""
@@ -130,20 +137,30 @@ class Committer:
     async def _compute_batch(self, seals: list[Seal]) -> list[None]:
         buffer = self._ledger.view.get_sealed_buffer()
         if buffer is not None and buffer.seal in seals:
-            await self._compute_version(buffer)
+            verification = asyncio.create_task(self._verify_buffer(buffer))
+            try:
+                await self._compute_version(buffer)
+            finally:
+                verification.cancel()
             self._step_ended.notify_all()
         return [None] * len(seals)
+
+    async def _verify_buffer(self, buffer: SealedBuffer) -> None:
+        """Check beside the step what its signature needs. `wait_for_step` repeats a check that has not passed."""
+        if self._ledger.view.roster.requires_certificates:
+            with contextlib.suppress(*RETRYABLE_ERRORS):
+                await self._chain_verifier.verify_buffer(buffer)
 
     async def _commit_batch(self, seals: list[Seal]) -> list[None]:
         if (seal := self._ledger.view.seal) in seals:
             start_time = time.monotonic()
-            await self.compute_sealed_buffer(seal)
+            await self._steps.enqueue(seal)
             if self._computed is not None and self._computed[0] == self._ledger.view.get_sealed_buffer():
                 await self._commit_result(*self._computed, time.monotonic() - start_time)
         return [None] * len(seals)
 
     async def _commit_result(self, buffer: SealedBuffer, result: StepResult, step_seconds: float) -> None:
-        seal, blobs = buffer.seal, _list_blobs(result)
+        seal, blobs, self._stored_result = buffer.seal, _list_blobs(result), result
         manifest_hash = blobs[-1].name
         replication = asyncio.create_task(map_concurrently(self._blobs.store_on_majority, blobs, len(blobs)))
         try:
@@ -172,9 +189,7 @@ class Committer:
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
         update_ids = list_required_updates(buffer, roster)
         for attempt_index in range(_MAX_SHARDED_ATTEMPTS + _MAX_STEP_ATTEMPTS):
-            is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and await self._sharded_step.is_preferred(
-                buffer, update_ids
-            )
+            is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and self._sharded_step.is_preferred(buffer, update_ids)
             if missing_ids := await self._fetch_payloads(buffer.seal, update_ids, needs_local_copy=not is_sharded):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
                 return
@@ -188,9 +203,6 @@ class Committer:
             fields = {"version": buffer.seal.version, "seconds": self.last_step_seconds}
             logger.info("step ended", extra={**fields, "is_sharded": is_sharded})
             if response.result is not None:
-                # The replica that commits then only asks whether this one has the delta, instead of sending it.
-                with contextlib.suppress(RefusalError):
-                    await self._blobs.store_locally(*_list_blobs(response.result))
                 self._computed = (buffer, response.result)
                 return
             for kind, name in response.missing_blobs:
@@ -202,6 +214,9 @@ class Committer:
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
     async def _fetch_payloads(self, seal: Seal, update_ids: Sequence[str], needs_local_copy: bool) -> list[str]:
+        remote_ids = self._blobs.directory.select_missing(BlobKind.UPDATE, update_ids)
+        if not remote_ids or (not needs_local_copy and self._blobs.storage.select_readable(remote_ids) == remote_ids):
+            return []
         self.is_fetching_payloads = True
         try:
             missing_ids = await self._repair.fetch_payloads(update_ids, needs_local_copy)
@@ -232,7 +247,7 @@ class Committer:
             return self._ledger.view.is_sealed and self._ledger.view.seal == buffer.seal
 
         try:
-            return await self._sharded_step.run_step(buffer, update_ids, is_sealed)
+            return StepResponse(await self._sharded_step.run_step(buffer, update_ids, is_sealed))
         except UnavailableError as error:
             if not is_sealed():
                 return None

@@ -39,7 +39,7 @@ class CommitScheduler:
 
     async def advance_chain(self) -> None:
         view = self._ledger.view
-        if select_rule_version(view, self._list_health()) is None:
+        if not (view.is_sealed or view.can_seal()) or select_rule_version(view, self._list_health()) is None:
             return
         if view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS):
             await self._committer.seal_buffer()

@@ -1,87 +1,150 @@
-"""A replica's part of a step whose payloads stay on the storage nodes. It holds no slice, and combines the outputs."""
+"""A replica's part of a step whose payloads stay on the storage nodes. Its `step_driver` process runs the rounds."""
 
 import asyncio
-import contextlib
 import functools
 import time
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
 
-from volary.aggregation.step import is_sliced
-from volary.aggregator.worker import create_step_input
-from volary.concurrency import cancel_tasks, map_concurrently
+from volary.aggregation.step import StepResult, is_sliced
+from volary.codec.slicing import get_slice_count
+from volary.concurrency import RETRYABLE_ERRORS, cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Seal
-from volary.protocol.encoding import Buffer, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
-from volary.protocol.storage import StepContext
 from volary.protocol.update import UpdateHeader, decode_envelope
-from volary.store.commit.step_process import CombineRequest, StepProcess, StepResponse
+from volary.store.commit.child_process import ChildProcess
+from volary.store.commit.step_driver import (
+    Answer,
+    BlobQuery,
+    DriverMessage,
+    DriverRequest,
+    DriverResult,
+    SliceQuery,
+)
+from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.shards.bundles import decode_bundle_envelope, select_pieces
-from volary.store.shards.nodes import StorageNodes
-from volary.store.shards.rounds import Rounds
+from volary.store.shards.step_nodes import NodeStates, StepNodes
 
 STEP_TIMEOUT = 30.0
 """For all attempts of one seal on the storage nodes. Half of the commit bound remains for the replica's step."""
+DRIVER_GRACE_SECONDS = 5.0
+"""A driver that has not answered this long after its timeout is replaced."""
+
+_STATE_INTERVAL = 0.1
 
 
 class ShardedStep:
-    def __init__(self, storage: StorageNodes, blobs: ReplicatedBlobs, ledger: Ledger, process: StepProcess) -> None:
-        self._storage = storage
+    def __init__(
+        self,
+        blobs: ReplicatedBlobs,
+        ledger: Ledger,
+        membership: Membership,
+        start_driver: Callable[[], Awaitable[ChildProcess]],
+    ) -> None:
+        self._storage = blobs.storage
         self._blobs = blobs
         self._ledger = ledger
-        self._process = process
+        self._membership = membership
+        self._start_driver = start_driver
+        self._driver: ChildProcess | None = None
+        self._driver_lock = asyncio.Lock()
         self._seal: Seal | None = None
         self._remaining_seconds = 0.0
 
-    async def is_preferred(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> bool:
+    async def close(self) -> None:
+        driver, self._driver = self._driver, None
+        if driver is not None:
+            await driver.close()
+
+    async def prepare_driver(self) -> None:
+        """Starting the process takes a second, which no step should wait for."""
+        if self._membership.storage_nodes:
+            await self._acquire_driver()
+
+    async def _acquire_driver(self) -> ChildProcess:
+        async with self._driver_lock:
+            if self._driver is None or self._driver.has_exited:
+                await self.close()
+                self._driver = await self._start_driver()
+            return self._driver
+
+    def is_preferred(self, buffer: SealedBuffer, update_ids: Sequence[str]) -> bool:
         """The step runs where most of its payloads are. Both ways give the same bytes."""
         is_expired = buffer.seal == self._seal and self._remaining_seconds <= 0
         if is_expired or not self._storage.can_compute_step or not is_sliced(buffer.seal):
             return False
-        remote_ids = await self._blobs.select_missing(BlobKind.UPDATE, update_ids)
+        remote_ids = self._blobs.directory.select_missing(BlobKind.UPDATE, update_ids)
         return 2 * len(self._storage.select_readable(remote_ids)) > len(update_ids)
 
     async def run_step(
         self, buffer: SealedBuffer, update_ids: Sequence[str], is_sealed: Callable[[], bool]
-    ) -> StepResponse:
+    ) -> StepResult:
         """`update_ids` are those whose payloads the step reads.
 
         Raise UnavailableError if too few nodes take part, or once `is_sealed()` is false: a replica that finished
         versions which others have committed would be late for every further one.
         """
-        rounds = Rounds(self._storage, update_ids, functools.partial(self._provide_slices, update_ids), is_sealed)
         if buffer.seal != self._seal:
             self._seal, self._remaining_seconds = buffer.seal, STEP_TIMEOUT
-        start_time = time.monotonic()
+        end_time = time.monotonic() + self._remaining_seconds
         try:
-            async with contextlib.aclosing(rounds), asyncio.timeout(self._remaining_seconds):
-                return await self._run_rounds(rounds, buffer, update_ids)
-        except TimeoutError:
-            raise UnavailableError(f"the step of version {buffer.seal.version} took over {STEP_TIMEOUT} s") from None
+            async with asyncio.timeout(self._remaining_seconds + DRIVER_GRACE_SECONDS):
+                known_headers = {name: entry.header for name, entry in self._ledger.view.pending.items()}
+                headers = [(name, known_headers.get(name) or await self._read_header(name)) for name in update_ids]
+                request = DriverRequest(buffer, headers, self._describe_nodes(update_ids), end_time - time.monotonic())
+                response = await self._call_driver(request, is_sealed)
+        except OSError as error:
+            raise UnavailableError(f"the step driver failed: {type(error).__name__}") from error
         finally:
-            self._remaining_seconds -= time.monotonic() - start_time
+            self._remaining_seconds = end_time - time.monotonic()
+        for node_id in response.stalled_ids:
+            self._storage.record_step_stall(node_id)
+        if response.result is None:
+            raise UnavailableError(response.error)
+        return response.result
 
-    async def _run_rounds(self, rounds: Rounds, buffer: SealedBuffer, update_ids: Sequence[str]) -> StepResponse:
-        """The nodes read their slices while the context travels. They have verified each trainer's signature."""
-        known_headers = {name: entry.header for name, entry in self._ledger.view.pending.items()}
-        await rounds.run_round(encode_object(update_ids))
-        headers = {name: known_headers.get(name) or await self._read_header(name) for name in update_ids}
-        blobs: dict[str, bytes] = {}
+    def _get_states(self) -> NodeStates:
+        return NodeStates(dict(self._membership.storage_nodes), self._storage.inventories.select_nodes("ready"))
 
-        async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[Buffer]:
-            blobs.update({name: await self._blobs.read_blob(kind, name) for name in names})
-            return [blobs[name] for name in names]
+    def _describe_nodes(self, update_ids: Sequence[str]) -> StepNodes:
+        states, get_mask = self._get_states(), self._storage.holdings.get_mask
+        counts = {key: [*Counter(get_mask(key, name) for name in update_ids).items()] for key in states.members}
+        return StepNodes(get_slice_count(self._storage.layout), states, frozenset(self._storage.stalled_ids), counts)
 
-        await create_step_input(buffer, headers, {}, read_blobs)
-        context = StepContext(buffer, blobs)
-        first_round = asyncio.create_task(rounds.run_round(encode_object(context)))
+    async def _call_driver(self, request: DriverRequest, is_sealed: Callable[[], bool]) -> DriverResult:
+        driver, update_ids = await self._acquire_driver(), [name for name, _ in request.headers]
+        driver.post_message(request)
+        tasks = [asyncio.create_task(self._report_changes(driver, request.nodes.states, is_sealed))]
         try:
-            return await self._process.combine_outputs(CombineRequest(context, headers), first_round, rounds.run_round)
+            while not isinstance(message := await driver.receive_message(DriverMessage), DriverResult):
+                tasks.append(asyncio.create_task(self._answer_query(driver, message, update_ids)))
+            return message
+        except BaseException:
+            await self.close()
+            raise
         finally:
-            await cancel_tasks([first_round])
+            await cancel_tasks(tasks)
+
+    async def _report_changes(self, driver: ChildProcess, states: NodeStates, is_sealed: Callable[[], bool]) -> None:
+        while is_sealed():
+            if states != (states := self._get_states()):
+                driver.post_message(states)
+            await self._ledger.changed.wait(_STATE_INTERVAL)
+        driver.post_message(None)
+
+    async def _answer_query(self, driver: ChildProcess, query: SliceQuery | BlobQuery, update_ids: list[str]) -> None:
+        try:
+            if isinstance(query, BlobQuery):
+                driver.post_message(Answer(query.number, await self._blobs.read_blob(query.kind, query.name)))
+            else:
+                await self._provide_slices(update_ids, query.node_id, query.mask)
+                driver.post_message(Answer(query.number))
+        except RETRYABLE_ERRORS as error:
+            driver.post_message(Answer(query.number, error=str(error)))
 
     async def _read_header(self, update_id: str) -> UpdateHeader:
         """For an inbox entry of release 0.7.0."""

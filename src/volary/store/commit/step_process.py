@@ -1,56 +1,43 @@
 """The aggregator beside a replica: a child process that computes steps from the local blob directory.
 
 It shares the replica's trust, and keeps the step's memory and interpreter lock away from request handling.
-If the payloads are on storage nodes, it combines their outputs instead.
 """
 
 import asyncio
-import contextlib
 import itertools
 import sys
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from volary.aggregation.step import StepResult, run_step
-from volary.aggregator.worker import compute_version, create_context_input
+from volary.aggregation.step import StepResult
+from volary.aggregator.worker import compute_version
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import SealedBuffer
-from volary.protocol.storage import StepContext
-from volary.protocol.update import UpdateHeader
 from volary.store.blobs.directory import BlobDirectory, read_blob_file
 from volary.store.blobs.payload_log import Location, read_envelope_into
-from volary.store.commit.child_process import ChildProcess, StepEndedError, prepare_child, receive_message, send_message
+from volary.store.commit.child_process import ChildProcess, prepare_child, receive_message, send_message
 
 STEP_TIMEOUT = 120.0
 _MIN_THREADED_READ_SIZE = 128 * 1024
 
 
-class StepRequest(msgspec.Struct, frozen=True, tag="step"):
+class StepRequest(msgspec.Struct, frozen=True):
     buffer: SealedBuffer
     locations: dict[str, Location | None]
 
 
-class CombineRequest(msgspec.Struct, frozen=True, tag="combine"):
-    """Each later message of this step has one round's outputs."""
-
-    context: StepContext
-    headers: dict[str, UpdateHeader]
-
-
 class StepResponse(msgspec.Struct, frozen=True):
-    """Either a result, or the blobs that must be fetched first, or an error, or the wish for a round's outputs."""
+    """Either a result, or the blobs that must be fetched first, or an error."""
 
     result: StepResult | None = None
     missing_blobs: tuple[tuple[BlobKind, str], ...] = ()
     error: str | None = None
-    next_input: bytes | None = None
-    """The combination of the last round's outputs. Empty before the first round."""
 
 
 class _MissingBlobsError(Exception):
@@ -79,29 +66,9 @@ class StepProcess:
     async def run_step(self, buffer: SealedBuffer) -> StepResponse:
         child = await self.start()
         locations = {entry.update_id: self._payloads.find_location(entry.update_id) for entry in buffer.entries}
-        return await self._call_child(child, StepRequest(buffer, locations))
-
-    async def combine_outputs(
-        self,
-        request: CombineRequest,
-        first_outputs: Awaitable[list[bytes]],
-        run_round: Callable[[bytes], Awaitable[list[bytes]]],
-    ) -> StepResponse:
-        """`run_round` returns the outputs of every slice for the next input."""
-        child = await self.start()
-        try:
-            response = await self._call_child(child, request)
-            while response.next_input is not None:
-                outputs = await (run_round(response.next_input) if response.next_input else first_outputs)
-                response = await self._call_child(child, outputs)
-            return response
-        finally:
-            child.end_step()
-
-    async def _call_child(self, child: ChildProcess, message: object) -> StepResponse:
         try:
             async with asyncio.timeout(STEP_TIMEOUT):
-                response = await child.call(message, StepResponse)
+                response = await child.call(StepRequest(buffer, locations), StepResponse)
         except OSError as error:
             await self.close()
             raise UnavailableError(f"the step process failed: {type(error).__name__}") from error
@@ -145,28 +112,9 @@ def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepRes
         return StepResponse(error=str(error))
 
 
-class _CombiningExchange:
-    held_slices: Sequence[int] = ()
-    _next_input = b""
-
-    def combine_partials(self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes]) -> bytes:
-        send_message(StepResponse(next_input=self._next_input))
-        self._next_input = combine(receive_message(list[bytes]))
-        return self._next_input
-
-
-async def _combine_outputs(request: CombineRequest, thread_count: int) -> StepResponse:
-    inputs = await create_context_input(request.context, request.headers, {name: {} for name in request.headers})
-    return StepResponse(run_step(inputs, thread_count, exchange=_CombiningExchange()))
-
-
 def _serve_steps(root: Path, thread_count: int) -> None:
     while True:
-        with contextlib.suppress(StepEndedError):
-            if isinstance(request := receive_message(StepRequest | CombineRequest), StepRequest):
-                send_message(_run_request(root, request, thread_count))
-            else:
-                send_message(asyncio.run(_combine_outputs(request, thread_count)))
+        send_message(_run_request(root, receive_message(StepRequest), thread_count))
 
 
 if __name__ == "__main__":

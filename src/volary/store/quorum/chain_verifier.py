@@ -77,6 +77,7 @@ class ChainVerifier:
         self._read_roster = read_roster
         self._lock = asyncio.Lock()
         self._last_roster: tuple[str, Roster] | None = None
+        self._verified_buffer: SealedBuffer | None = None
         self.head = _load_head(path) or VerifiedHead(requires_certificates=bool(initial_roster.requires_certificates))
 
     def get_verified_hash(self, version: int) -> str | None:
@@ -139,6 +140,8 @@ class ChainVerifier:
             roster = await self._load_roster(seal.roster_hash, self.head.roster_number)
             if self._ledger.view.get_sealed_buffer() != buffer:
                 raise UnavailableError(f"the seal of version {seal.version} is no longer current")
+            if buffer == self._verified_buffer:
+                return
             can_merge = buffer.entries and not (seal.rollback or seal.is_discarded)
             if can_merge and (count := _count_admissible_updates(buffer, roster)) < seal.buffer_size:
                 raise IntegrityError(f"it has {count} admissible updates, expected buffer_size {seal.buffer_size}")
@@ -154,6 +157,7 @@ class ChainVerifier:
                     raise IntegrityError(
                         f"update {outcome.update_id} already has an outcome in version {outcome.version}"
                     )
+        self._verified_buffer = buffer
 
     async def _find_outcomes(self, buffer: SealedBuffer) -> list[Outcome]:
         """Return every outcome of the updates in the current `buffer`, or raise UnavailableError.

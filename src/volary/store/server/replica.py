@@ -27,6 +27,7 @@ from volary.store.commit.publisher import Publisher
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler, rank_replicas
 from volary.store.commit.sharded_step import ShardedStep
+from volary.store.commit.step_driver import start_driver
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
@@ -216,6 +217,8 @@ class Replica:
             config.retention.update_versions, ledger, chain, self.storage, self._is_slice_repairer
         )
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
+        driver_settings = blobs.directory.root, config.step_thread_count, self.signer.chain_id, config.credentials
+        self.sharded_step = ShardedStep(blobs, ledger, self.membership, lambda: start_driver(*driver_settings))
         self.committer = Committer(
             ledger,
             chain,
@@ -226,7 +229,7 @@ class Replica:
             self.list_replica_health,
             self.chain_verifier,
             self.certifier,
-            ShardedStep(self.storage, blobs, ledger, self.step_process),
+            self.sharded_step,
         )
         self.confirmations: Confirmations = Confirmations(
             signer=self.signer,

@@ -19,6 +19,7 @@ from volary.identity.certificates import STORAGE_DNS_NAME
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import append_object, decode_object
 from volary.protocol.errors import IntegrityError, UnavailableError, VolaryError
+from volary.protocol.roster import Member
 from volary.protocol.storage import BUNDLES_PATH, READS_PATH, SLICE_PROTOCOL, Bundle
 from volary.store.ledger.membership import Membership
 from volary.store.shards.bundles import check_update_limits, verify_pieces
@@ -44,31 +45,21 @@ def count_bundle_bytes(bundle: Bundle) -> int:
     return sum(len(piece) for _, piece in bundle.pieces)
 
 
-class StorageCalls:
+class NodeCalls:
     def __init__(
         self,
-        layout: Layout,
-        membership: Membership,
         context: ssl.SSLContext,
-        verifier: Verifier,
+        get_members: Callable[[], Mapping[str, Member]],
+        get_chain_id: Callable[[], str | None],
         urls: Mapping[str, str] | None = None,
     ) -> None:
         """`context` is changed, and must have no other use. `urls` replaces those of the roster, by node."""
         context.set_alpn_protocols([SLICE_PROTOCOL])
+        self._get_members = get_members
         self._urls = urls or {}
-        self._layout = layout
-        self._max_bundle_size = get_max_payload_size(layout) + _MAX_BUNDLE_OVERHEAD_BYTES
-        self.max_push_size = 2 * _MAX_PUSH_BYTES + self._max_bundle_size
-        """Of a request to BUNDLES_PATH. Its batch ends with the bundle whose pieces exceed _MAX_PUSH_BYTES."""
-        self._membership = membership
-        self._verifier = verifier
-        self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=lambda: verifier.chain_id)
-        self._pushes: dict[str, Batcher[list[Bundle], bool]] = {}
-        self._open_pushes: dict[str, set[asyncio.Future[bool]]] = defaultdict(set)
+        self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=get_chain_id)
 
     async def close(self) -> None:
-        for queue in self._pushes.values():
-            await queue.close()
         await self._transport.aclose()
 
     async def call_node(
@@ -82,7 +73,7 @@ class StorageCalls:
         on_interim_answer: Callable[[T], None] | None = None,
     ) -> T:
         """Raise UnavailableError for every failure. `max_size` limits the response, with its interim answers."""
-        if (member := self._membership.storage_nodes.get(node_id)) is None:
+        if (member := self._get_members().get(node_id)) is None:
             raise UnavailableError(f"{node_id} is not a storage node in the roster")
         url = self._urls.get(node_id) or str(member.url)
         request = Request("POST", path, append_object(bytearray(), message), server_fingerprints=member.fingerprints)
@@ -94,6 +85,30 @@ class StorageCalls:
             return decode_object(body[reader.offset :] if reader else body, response_type)
         except (VolaryError, TimeoutError) as error:
             raise UnavailableError(f"{node_id} {path}: {str(error) or 'timeout'}") from error
+
+
+class StorageCalls(NodeCalls):
+    def __init__(
+        self,
+        layout: Layout,
+        membership: Membership,
+        context: ssl.SSLContext,
+        verifier: Verifier,
+        urls: Mapping[str, str] | None = None,
+    ) -> None:
+        super().__init__(context, lambda: membership.storage_nodes, lambda: verifier.chain_id, urls)
+        self._layout = layout
+        self._max_bundle_size = get_max_payload_size(layout) + _MAX_BUNDLE_OVERHEAD_BYTES
+        self.max_push_size = 2 * _MAX_PUSH_BYTES + self._max_bundle_size
+        """Of a request to BUNDLES_PATH. Its batch ends with the bundle whose pieces exceed _MAX_PUSH_BYTES."""
+        self._verifier = verifier
+        self._pushes: dict[str, Batcher[list[Bundle], bool]] = {}
+        self._open_pushes: dict[str, set[asyncio.Future[bool]]] = defaultdict(set)
+
+    async def close(self) -> None:
+        for queue in self._pushes.values():
+            await queue.close()
+        await super().close()
 
     def verify_bundle(self, bundle: Bundle) -> str:
         """Return the update's ID, or raise IntegrityError."""

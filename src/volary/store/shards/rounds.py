@@ -9,15 +9,15 @@ import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
-from volary.concurrency import Notifier, cancel_tasks
+from volary.concurrency import Notifier
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
 from volary.protocol.placement import AGREEMENT_COUNT, create_mask, list_slices, select_covered
 from volary.protocol.storage import HOLD_SECONDS, MAX_STEP_BYTES, OUTPUTS_PATH, STEPS_PATH, StepCall, StepProgress
-from volary.store.shards.calls import STALL_SECONDS
-from volary.store.shards.nodes import StorageNodes
+from volary.store.shards.calls import STALL_SECONDS, NodeCalls
+from volary.store.shards.step_nodes import StepNodes
 
 LAG_SECONDS = 10.0
 """A slice without agreement gets spare workers each time this has passed without a copy in progress for it."""
@@ -34,21 +34,23 @@ _KEEP_ALIVE_SECONDS = 2.0
 logger = logging.getLogger(__name__)
 
 
+def _cancel_later(tasks: Iterable[asyncio.Task[None]]) -> None:
+    """A cancelled call resets its connection, so that the next one would need a handshake and a slow start."""
+    for task in tasks:
+        if not task.done():
+            asyncio.get_running_loop().call_later(2 * HOLD_SECONDS, task.cancel)
+
+
 class Rounds:
     def __init__(
-        self,
-        storage: StorageNodes,
-        update_ids: Sequence[str],
-        provide_slices: Callable[[str, int], Awaitable[None]],
-        is_sealed: Callable[[], bool],
+        self, nodes: StepNodes, calls: NodeCalls, provide_slices: Callable[[str, int], Awaitable[None]]
     ) -> None:
         """`provide_slices(node_id, mask)` returns once that node holds those slices of every update."""
-        self._is_sealed = is_sealed
-        self._update_ids = update_ids
-        self._missing_counts: dict[tuple[str, int], int] = {}
-        self._storage = storage
+        self._nodes = nodes
+        self._calls = calls
         self._provide_slices = provide_slices
-        self._slices = list_slices(storage.holdings.full_mask)
+        self._slices = range(nodes.slice_count)
+        self._abort_cause: str | None = None
         self._inputs: list[bytes] = []
         self._input_hashes: list[str] = []
         self._votes: dict[int, dict[str, str]] = defaultdict(dict)
@@ -67,30 +69,37 @@ class Rounds:
         self._copy_seconds: dict[str, float] = {}
         self._copying_parts: set[tuple[str, int]] = set()
         """The node and the slices of each worker that does not hold them yet."""
-        self._failed_ids = storage.stalled_ids
+        self._failed_ids = set(nodes.stalled_ids)
         self._silent_since: dict[tuple[str, int], float] = {}
         """By worker: the time of its first call since it last reported outputs."""
         self._workers: list[asyncio.Task[None]] = []
         self._changed = Notifier()
 
-    async def aclose(self) -> None:
+    def abort(self, cause: str) -> None:
+        """Make the current round and each later one fail."""
+        self._abort_cause = cause
+        self._changed.notify_all()
+
+    def select_stalled_nodes(self) -> set[str]:
+        cutoff = time.monotonic() - LAG_SECONDS
+        return {node_id for (node_id, _), start_time in self._silent_since.items() if start_time < cutoff}
+
+    def close(self) -> None:
         copy_seconds = {node_id: seconds for node_id, seconds in self._copy_seconds.items() if seconds}
         logger.info("rounds ended", extra={"seconds": self._round_seconds, "copy_seconds": copy_seconds})
-        for (node_id, _), start_time in self._silent_since.items():
-            if time.monotonic() - start_time > LAG_SECONDS:
-                self._storage.record_step_stall(node_id)
-        await cancel_tasks([*self._workers, *self._fetches])
+        self.abort("the step has ended")
+        _cancel_later([*self._workers, *self._fetches])
 
-    async def run_round(self, next_input: bytes) -> list[bytes]:
+    async def run_round(self, *next_inputs: bytes) -> list[bytes]:
         """Return each slice's output for all inputs so far, or raise UnavailableError."""
-        await cancel_tasks(self._fetches)
+        _cancel_later(self._fetches)
         start_time = time.monotonic()
-        self._inputs.append(next_input)
-        self._input_hashes.append(compute_hash(next_input))
+        self._inputs += next_inputs
+        self._input_hashes += map(compute_hash, next_inputs)
         self._votes, self._outputs, self._lag_start_times = defaultdict(dict), {}, {}
         self._request_times, self._fetches = defaultdict(dict), []
         self._changed.notify_all()
-        while self._is_sealed():
+        while self._abort_cause is None:
             self._start_workers()
             hashes = {index: name for index in self._slices if (name := self._find_agreed_hash(index))}
             missing = {name: index for index, name in hashes.items() if name not in self._outputs}
@@ -100,15 +109,15 @@ class Rounds:
                 self._start_spare_workers([index for index in self._lag_start_times if index not in hashes])
             elif not missing:
                 self._exclude_dissenters(hashes)
-                self._round_seconds.append(round(time.monotonic() - start_time, 2))
+                self._round_seconds.append(round(time.monotonic() - start_time, 3))
                 return [self._outputs[hashes[index]] for index in self._slices]
             await self._changed.wait(HOLD_SECONDS)
-        raise UnavailableError("the version was committed, or its seal has changed")
+        raise UnavailableError(self._abort_cause)
 
     def _start_lag_timers(self) -> None:
         """A slice without any vote lags too, unless a worker still copies its updates."""
         copying_masks = (mask for node_id, mask in self._copying_parts if node_id not in self._failed_ids)
-        for index in list_slices(self._storage.holdings.full_mask & ~select_covered(copying_masks, 1)):
+        for index in list_slices(create_mask(self._slices) & ~select_covered(copying_masks, 1)):
             self._lag_start_times.setdefault(index, time.monotonic())
 
     def _find_agreed_hash(self, index: int) -> str | None:
@@ -129,7 +138,7 @@ class Rounds:
 
     def _start_workers(self) -> None:
         """A node that takes over further slices computes them from the first input on."""
-        assignment = self._storage.assign_slices(self._failed_ids)
+        assignment = self._nodes.assign_slices(self._failed_ids)
         if len(assignment) < AGREEMENT_COUNT:
             raise UnavailableError(f"{len(assignment)} storage nodes can compute the step, {AGREEMENT_COUNT} must")
         self._start_assigned_workers(assignment)
@@ -146,11 +155,11 @@ class Rounds:
 
         Its copies would delay those that the step must wait for (journal/storage-throughput.md).
         """
-        required_masks, costly_parts = self._storage.assign_slices(self._failed_ids, AGREEMENT_COUNT), []
+        required_masks, costly_parts = self._nodes.assign_slices(self._failed_ids, AGREEMENT_COUNT), []
         for node_id, mask in assignment.items():
-            usual_mask = mask & self._storage.get_usual_mask(node_id)
+            usual_mask = mask & self._nodes.get_usual_mask(node_id)
             for part in (usual_mask & ~self._masks[node_id], mask & ~usual_mask & ~self._masks[node_id]):
-                if part and (count := self._count_missing_updates(node_id, part)) > MAX_OPTIONAL_COPY_COUNT:
+                if part and (count := self._nodes.count_missing_updates(node_id, part)) > MAX_OPTIONAL_COPY_COUNT:
                     required_mask = part & required_masks.get(node_id, 0)
                     costly_parts += [(0, count, node_id, required_mask), (1, count, node_id, part & ~required_mask)]
                 else:
@@ -164,24 +173,18 @@ class Rounds:
             if part & (lagging_mask | ~select_covered(map(self._masks.__getitem__, assignment), AGREEMENT_COUNT)):
                 self._start_worker(node_id, part)
 
-    def _count_missing_updates(self, node_id: str, mask: int) -> int:
-        if (node_id, mask) not in self._missing_counts:
-            held_masks = (self._storage.holdings.get_mask(node_id, name) for name in self._update_ids)
-            self._missing_counts[node_id, mask] = sum(bool(mask & ~held_mask) for held_mask in held_masks)
-        return self._missing_counts[node_id, mask]
-
     def _start_worker(self, node_id: str, mask: int) -> None:
         if added_mask := mask & ~self._masks[node_id]:
             self._masks[node_id] |= added_mask
             # Slices that the node already holds must not wait for those that it has to copy.
-            usual_mask = added_mask & self._storage.get_usual_mask(node_id)
+            usual_mask = added_mask & self._nodes.get_usual_mask(node_id)
             for part in filter(None, (usual_mask, added_mask & ~usual_mask)):
                 self._workers.append(asyncio.create_task(self._run_worker(node_id, part)))
 
     def _start_spare_workers(self, lagging_slices: list[int]) -> None:
         """A node may answer every call and never compute. The slow workers continue, since they may be catching up."""
         now, masks = time.monotonic(), defaultdict[str, int](int)
-        node_ids = sorted(self._storage.inventories.select_nodes("ready") - self._failed_ids)
+        node_ids = sorted(self._nodes.states.ready_ids - self._failed_ids)
         for index in lagging_slices:
             spare_ids = [node_id for node_id in node_ids if not self._masks[node_id] >> index & 1]
             lag_seconds = now - self._lag_start_times[index]
@@ -196,7 +199,7 @@ class Rounds:
             self._start_worker(node_id, mask)
 
     def _exclude_node(self, node_id: str, cause: str) -> None:
-        if node_id not in self._failed_ids:
+        if node_id not in self._failed_ids and self._abort_cause is None:
             logger.warning("a storage node left the step", extra={"node": node_id, "error": cause})
         self._failed_ids.add(node_id)
         self._changed.notify_all()
@@ -210,17 +213,18 @@ class Rounds:
         sent_count, answered_count, keep_alive_time = 0, 0, 0.0
         try:
             start_time = time.monotonic()
-            self._copying_parts.add((node_id, mask))
-            await self._provide_slices(node_id, mask)
-            self._copying_parts.remove((node_id, mask))
-            self._copy_seconds[node_id] = round(time.monotonic() - start_time, 1)
-            while node_id not in self._failed_ids:
+            if self._nodes.count_missing_updates(node_id, mask) and self._abort_cause is None:
+                self._copying_parts.add((node_id, mask))
+                await self._provide_slices(node_id, mask)
+                self._copying_parts.remove((node_id, mask))
+                self._copy_seconds[node_id] = round(time.monotonic() - start_time, 2)
+            while node_id not in self._failed_ids and self._abort_cause is None:
                 if (input_count := len(self._inputs)) == answered_count and time.monotonic() < keep_alive_time:
                     await self._changed.wait(HOLD_SECONDS)
                     continue
                 self._silent_since.setdefault((node_id, mask), time.monotonic())
                 call = StepCall(mask, self._input_hashes.copy(), self._inputs[sent_count:])
-                progress = await self._storage.calls.call_node(
+                progress = await self._calls.call_node(
                     node_id, STEPS_PATH, call, StepProgress, STALL_SECONDS, _MAX_PROGRESS_BYTES
                 )
                 if progress.input_count < input_count and sent_count == 0:
@@ -261,12 +265,13 @@ class Rounds:
 
     async def _fetch_outputs(self, node_id: str, names: list[str]) -> None:
         """A node that fails loses its votes."""
+        input_count = len(self._inputs)
         with contextlib.suppress(UnavailableError):
-            outputs = await self._storage.calls.call_node(
+            outputs = await self._calls.call_node(
                 node_id, OUTPUTS_PATH, names, list[bytes], STALL_SECONDS, MAX_STEP_BYTES
             )
             self._outputs.update((compute_hash(output), output) for output in outputs)
-        if not self._outputs.keys() >= set(names):
+        if input_count == len(self._inputs) and not self._outputs.keys() >= set(names):
             self._exclude_node(node_id, "it did not deliver the outputs that it had reported")
             for votes in self._votes.values():
                 votes.pop(node_id, None)

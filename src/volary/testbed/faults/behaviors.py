@@ -18,7 +18,7 @@ from volary.client.relay_server import HOLD_SECONDS, RelayServer
 from volary.logs import configure_logging
 from volary.protocol.errors import Reason, RefusalError
 from volary.storage.step_process import StepChild
-from volary.store.shards.rounds import Rounds
+from volary.store.commit.sharded_step import ShardedStep
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT
 from volary.testbed.scenario.faults import Kind
 
@@ -39,8 +39,10 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
             _skew_clock(float(value))
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP if "aggregate" in arguments:
             _stop_in_first_step()
+        case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP if "storage" in arguments:
+            _stop_in_third_round()
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
-            _stop_in_third_round(StepChild if "storage" in arguments else Rounds)
+            _stop_after_driver_request()
         case Kind.ALTERING_RELAY:
             _alter_relayed_blobs()
         case Kind.WITHHOLDING_RELAY:
@@ -70,9 +72,9 @@ def _stop_in_first_step() -> None:
     patch.start()
 
 
-def _stop_in_third_round(owner: type[Rounds | StepChild]) -> None:
+def _stop_in_third_round() -> None:
     """The statistics of the slices have then been exchanged, and their cosines have not."""
-    run_round: Any = owner.run_round
+    run_round: Any = StepChild.run_round
     round_counts = Counter[object]()
 
     async def stop_and_run(instance: object, message: Any) -> Any:
@@ -82,7 +84,19 @@ def _stop_in_third_round(owner: type[Rounds | StepChild]) -> None:
             os.kill(os.getpid(), signal.SIGSTOP)
         return await run_round(instance, message)
 
-    patch = mock.patch.object(owner, "run_round", stop_and_run)
+    patch = mock.patch.object(StepChild, "run_round", stop_and_run)
+    patch.start()
+
+
+def _stop_after_driver_request() -> None:
+    """The replica has then passed a sealed buffer to its driver, and has no result."""
+
+    async def stop_and_report(*arguments: Any) -> None:
+        patch.stop()
+        os.kill(os.getpid(), signal.SIGSTOP)
+        await ShardedStep._report_changes(*arguments)
+
+    patch = mock.patch.object(ShardedStep, "_report_changes", stop_and_report)
     patch.start()
 
 
