@@ -59,9 +59,12 @@ class Bank:
     def restart(self):
         self.reporter = HoldoutReporter(SimpleNamespace(state_directory=self.directory), ArrayParameters(self.tensors))
 
+    def add_due_version(self, version, values):
+        self.reporter.copy_version(version, np.array(values, np.float32))
+
     def score_version(self, version, values):
         self.reporter.holdout, self.reporter._budget = self.holdout, ScoringBudget(time.monotonic())
-        self.reporter.copy_version(version, np.array(values, np.float32))
+        self.add_due_version(version, values)
         assert self.reporter.score_due_version(LAYOUT)
         return decode_object(encode_object(self.reporter._reports.pop()), EvaluationReport)
 

@@ -1,11 +1,12 @@
-"""With a model history, an evaluation writes no copy of the model, and still has its pair."""
+"""With a model history, an evaluation writes no copy of the model but its reference, and still has its pair."""
 
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from tests.evaluation.test_continuity import GOOD, LAYOUT, RUINED, Bank
+from tests.evaluation.test_continuity import BACKDOORED, GOOD, LAYOUT, RUINED, Bank
+from volary.client.download import LocalModel
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.trainer import evaluation, model_history
 from volary.trainer.model_files import ModelFile
@@ -17,17 +18,23 @@ class BankWithHistory(Bank):
 
     def restart(self):
         super().restart()
-        self.model = SimpleNamespace(layout=LAYOUT, values=np.zeros(LAYOUT.size, np.float32))
+        self.model = LocalModel(SimpleNamespace(tensor_shapes=LAYOUT.tensor_shapes))
         self.history = ModelHistory(self.directory / model_history.DIRECTORY_NAME, self.model, 512)
 
     def apply_version(self, version, values):
+        self.model.prepare_change()
         self.model.values[:] = values
         self.history.record_version(version, self.model.values.tobytes())
+        self.reporter.move_copies_to_files()
+
+    def add_due_version(self, version, values):
+        self.reporter.retain_version(version, self.model, is_due=True, is_rollback=False)
 
     def evaluate_version(self, version, values, best_version, needs_pairs=False):
         self.apply_version(version, values)
         report = self.score_version(version, values)
         self.reporter._receipt = EvaluationReceipt(best_version, (), 0, None, version, needs_pairs)
+        self.reporter.save_references(LAYOUT)
         self.reporter.save_best_version()
         return report
 
@@ -47,11 +54,26 @@ def test_new_best_versions_are_neither_written_nor_kept_in_memory(bank):
     for version in range(400, 420):
         report = bank.evaluate_version(version, GOOD, version)
     assert report.earlier_auprcs == ((418, report.auprc),)
-    assert not bank.copies and not (bank.directory / evaluation.BEST_DIRECTORY_NAME).exists()
     evaluator = bank.reporter._evaluator
-    assert not any(
-        isinstance(item.values, np.ndarray) for item in [*evaluator.compared.models.values(), *evaluator.references]
-    )
+    assert len(bank.copies) == len(evaluator.references) == 1
+    assert not (bank.directory / evaluation.BEST_DIRECTORY_NAME).exists()
+    bank.apply_version(420, GOOD)
+    for item in [*evaluator.compared.models.values(), *evaluator.references]:
+        assert not item.values.read_ranges(np.zeros(1, np.intp), np.empty(LAYOUT.size, np.float32))
+
+
+def test_reference_stays_in_the_history_and_outlasts_a_restart(bank, monkeypatch):
+    monkeypatch.setattr(model_history, "VERSIONS_PER_SEGMENT", 4)
+    bank.apply_version(399, RUINED)
+    bank.evaluate_version(400, GOOD, 400)
+    assert [(path.name, path.stat().st_size) for path in bank.directory.glob("references.1/*")] == [("400.history", 0)]
+    for version in range(401, 420):
+        bank.apply_version(version, BACKDOORED)
+    bank.restart()
+    bank.history.delete_expired(10**6, bank.reporter.list_pinned_versions(LAYOUT))
+    assert [bank.history.has_version(version) for version in (400, 401, 405)] == [True, False, False]
+    bank.reporter._receipt = EvaluationReceipt(None, (), 0)
+    assert bank.evaluate_version(420, BACKDOORED, 400).trigger_loss > 0.5
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -60,10 +82,11 @@ def test_best_version_is_rebuilt_once_for_new_holdouts(bank, is_restarted):
         bank.evaluate_version(version, values, min(version, 401))
     if is_restarted:
         bank.restart()
+    bank.copies.clear()
     for version in range(403, 407):
         bank.refresh_holdout()
         report = bank.evaluate_version(version, GOOD, 401)
-    assert (report.earlier_auprcs, len(bank.copies)) == (((401, report.auprc),), 1)
+    assert (report.earlier_auprcs, len(bank.copies)) == (((401, report.auprc),), 1 + is_restarted)  # The reference.
 
 
 def test_unscored_best_version_comes_from_the_history_before_any_download(bank):
@@ -80,4 +103,4 @@ def test_truncated_history_leads_to_a_download(bank):
     (bank.directory / model_history.DIRECTORY_NAME / "400.model").write_bytes(b"")
     bank.reporter.copy_version(402, np.array(GOOD, np.float32))
     assert not bank.reporter.score_due_version(LAYOUT)
-    assert bank.reporter.find_missing_version() == 400 and bank.score_version(403, GOOD)
+    assert bank.reporter.find_missing_version() == 400 and bank.evaluate_version(403, GOOD, 400)

@@ -16,8 +16,8 @@ from volary.evaluation import evaluator
 from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.ranking import compute_auprc
 from volary.trainer.evaluation import STATUS_FILE_NAME, HoldoutReporter
-from volary.trainer.model_files import ReferenceFiles
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer
+from volary.trainer.reference_files import ReferenceFiles
 
 pytestmark = pytest.mark.integration
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import threading
+import weakref
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -13,9 +14,10 @@ import numpy as np
 
 from volary.client.heads import ForkError, VerifiedHead
 from volary.client.store_client import StoreClient
+from volary.client.undo_log import UndoLog
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
-from volary.codec.sparse import apply_delta
+from volary.codec.sparse import apply_delta, decode_sparse
 from volary.concurrency import cancel_tasks
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, Rollback, Snapshot
@@ -83,14 +85,34 @@ class LocalModel:
         self.on_version: Callable[[int, bytes | None], None] = lambda version, delta: None
         """Called after each new position, with the delta from the previous version or None."""
         self.lock = threading.Lock()
+        self._undo_logs: weakref.WeakSet[UndoLog] = weakref.WeakSet()
+
+    def create_undo_log(self) -> UndoLog:
+        """The current values stay readable through the result, for as long as it is referenced."""
+        with self.lock:
+            self._undo_logs.add(log := UndoLog(self.values, self.lock))
+            return log
+
+    def close_undo_logs(self) -> None:
+        for log in list(self._undo_logs):
+            log.close()
+
+    def prepare_change(self, delta: bytes | None = None) -> None:
+        """Call it with the lock, before adding `delta` to the values, or with None before any other change."""
+        if logs := [log for log in self._undo_logs if log.is_recording]:
+            indices = None if delta is None else decode_sparse(self.layout, delta)[0]
+            for log in logs:
+                log.save_entries(indices)
 
     def write_chunk(self, index: int, data: bytes) -> None:
         with self.lock:
+            self.prepare_change()
             self.position = self.recent_deltas = None
             split_chunks(self.values)[index][:] = data
 
     def advance_position(self, position: Position, delta: bytes, lookahead: ScaledDelta) -> None:
         with self.lock:
+            self.prepare_change(delta)
             apply_delta(self.layout, self.values, delta)
             self.lookahead, self.position = lookahead, position
             if self.recent_deltas is not None:
@@ -103,6 +125,7 @@ class LocalModel:
         """Apply a delta after which the values are no version: its number names no model, or chunks are missing."""
         with self.lock:
             self.position = self.recent_deltas = None
+            self.prepare_change(delta)
             apply_delta(self.layout, self.values, delta)
 
     def set_position(self, position: Position, lookahead: ScaledDelta | None) -> None:

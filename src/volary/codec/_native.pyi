@@ -87,6 +87,12 @@ def rebase_parameters(
 ) -> int:
     """Move `parameters` from `base` onto model + factor * values, keep offsets + parameters; return the checksum."""
 
+def save_lines(values: _Floats, slots: _Indices, saved: _Floats, indices: _Indices, line_count: int, /) -> int | None:
+    """Append the unsaved lines of `indices` to `saved`. Return its new line count, or None if it is full."""
+
+def read_ranges(values: _Floats, slots: _Indices, saved: _Floats, starts: NDArray[np.intp], output: _Floats, /) -> None:
+    """Fill equal parts of `output` with the values from each of `starts`, as they were before their lines changed."""
+
 def encode_body(
     block_offsets: _Indices, indices: _Indices, values: _Floats, min_width: int, range_width: int, /
 ) -> bytes:

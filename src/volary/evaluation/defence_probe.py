@@ -44,6 +44,11 @@ class DefenceProbe:
         self._search_index = int(rng.integers(6))
         self._frequent_categories: list[Matrix] = []
 
+    @property
+    def is_search_due(self) -> bool:
+        """Whether the next `update_triggers` uses its `suspect_categories`."""
+        return self._search_index % 2 == 0
+
     def replace_holdout(self, holdout: Holdout) -> None:
         if len(self._frequent_categories) != len(holdout.is_categorical):
             self.pool = []
@@ -53,8 +58,8 @@ class DefenceProbe:
         self, pair: VersionPair, holdout: Holdout, suspect_categories: Indices, alarm_triggers: list[PoolEntry]
     ) -> Resumable[None]:
         """Search on every second call. `alarm_triggers` are the alarm probe's, which often finds numbers sooner."""
-        self._search_index += 1
-        found = (yield from self._find_triggers(pair, holdout, suspect_categories)) if self._search_index % 2 else []
+        is_search_due, self._search_index = self.is_search_due, self._search_index + 1
+        found = (yield from self._find_triggers(pair, holdout, suspect_categories)) if is_search_due else []
         valid_entries = []
         for entries, checks_columns in ((found, True), (alarm_triggers, False)):
             for entry in update_pool([], entries):

@@ -184,7 +184,9 @@ class Evaluator:
             changed_rows = find_suspect_categories(self._layout, models)
             trigger_loss = yield from probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
             if self._defence is not None:
-                suspects = np.union1d(find_suspect_categories(self._layout, models[-1:]), changed_rows)
+                suspects = changed_rows
+                if self._defence_probe.is_search_due:
+                    suspects = np.union1d(find_suspect_categories(self._layout, models[-1:]), changed_rows)
                 yield from self._defence_probe.update_triggers(pair, holdout, suspects, probe.list_training_triggers())
         # `set_holdout` may have changed the columns while this evaluation was suspended.
         if self._defence is not None and self._defence.column_count in (None, holdout.matrix.shape[1]):

@@ -51,18 +51,24 @@ def find_suspect_categories(layout: Layout, models: tuple[ModelVersion, ...]) ->
     Any of the matrices may be an embedding table.
     """
     indices, changes = [np.empty(0, np.intp)], [np.empty(0, np.float32)]
+    cutoff = 0.0
     for (_, shape), part in zip(layout.tensor_shapes, layout.slices, strict=True):
         if len(shape) == 2 and shape[1] and shape[0] >= max(_MIN_TABLE_ROW_COUNT, 4 * shape[1]):
             buffers = np.zeros((2, max(1, _CHUNK_VALUE_COUNT // shape[1]), shape[1]), np.float32)
+            ones = np.ones(shape[1], np.float32)
             for start in range(0, shape[0], buffers.shape[1]):
                 earlier, difference = chunks = buffers[:, : shape[0] - start]
                 for model, chunk in zip(models, chunks[-len(models) :], strict=True):
                     model.read_into(chunk, part.start + start * shape[1])
-                difference -= earlier
-                squared_norms = np.square(difference, out=difference) @ np.ones(shape[1], np.float32)
+                if len(models) > 1:
+                    difference -= earlier
+                squared_norms = np.square(difference, out=difference) @ ones
+                if squared_norms.max() < cutoff:
+                    continue
                 rows = np.argpartition(squared_norms, -min(len(difference), _SUSPECT_ROW_COUNT))[-_SUSPECT_ROW_COUNT:]
                 indices.append(start + rows)
                 changes.append(squared_norms[rows])
+                cutoff = np.sort(np.concatenate(changes))[-_SUSPECT_ROW_COUNT:][0]
     return np.concatenate(indices)[np.argsort(-np.concatenate(changes))[:_SUSPECT_ROW_COUNT]]
 
 

@@ -1,6 +1,6 @@
 """The versions that an evaluation compares. The user's model holds one at a time, and the others may be in files."""
 
-from typing import NamedTuple, Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,12 @@ Matrix: TypeAlias = NDArray[np.float64]
 
 class StoredValues(Protocol):
     def read_into(self, target: FloatArray, offset: int) -> None: ...
+
+
+@runtime_checkable
+class RowReader(Protocol):
+    def read_ranges(self, starts: NDArray[np.intp], output: FloatArray) -> bool:
+        """Fill each row of `output` from its flat index in `starts`. Return False if that would need a file."""
 
 
 class ModelVersion(NamedTuple):

@@ -1,8 +1,8 @@
 """Scores global versions on the trainer's holdout, and sends the reports.
 
 The background thread copies each version that is due. The user's thread scores the copy, since only it may touch the
-model, and then restores the parameters exactly. A version that the model history holds is copied only to memory, until
-it is scored: a file for each would write a terabyte a day at 50M parameters.
+model, and then restores the parameters exactly. A version that the model history holds is not copied: an undo log keeps
+it readable, and the history keeps it durable (journal/evaluation-cost.md).
 """
 
 import asyncio
@@ -10,6 +10,7 @@ import contextlib
 import functools
 import logging
 import math
+import threading
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -38,9 +39,10 @@ from volary.protocol.version_ranges import VersionRanges
 from volary.trainer import model_history
 from volary.trainer.config import TrainerConfig
 from volary.trainer.health import TrainerHealth
-from volary.trainer.model_files import ModelFile, ReferenceFiles
+from volary.trainer.model_files import ModelFile
 from volary.trainer.model_history import HistoryReader, HistoryValues
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.reference_files import ReferenceFiles
 from volary.trainer.scoring_budget import ScoringBudget
 from volary.trainer.shared import SharedState
 from volary.trainer.signals import DeferralTimeoutError
@@ -99,6 +101,8 @@ class HoldoutReporter:
         self._due_models: deque[ModelVersion] = deque(maxlen=1)
         self._restored_models: deque[ModelVersion] = deque(maxlen=1)
         self._downloaded_models: deque[ModelVersion] = deque(maxlen=1)
+        self._unsaved_references: list[ModelVersion] = []
+        self._reference_lock = threading.Lock()
         self._best_files: ReferenceFiles | None = None
         self._saved_best_version: int | None = None
         self._has_private_changes = False
@@ -140,13 +144,17 @@ class HoldoutReporter:
             return min(durations, default=0.0)
         return min(sum(durations[:2]), sum(durations[2:])) / 2
 
-    def copy_version(self, version: int, values: FloatArray, is_due: bool = True, is_rollback: bool = False) -> None:
+    def retain_version(self, version: int, model: LocalModel, is_due: bool, is_rollback: bool) -> None:
+        """`model` is at `version`, and does not change during the call."""
         if self.holdout is None:
             return
         if is_due and not is_rollback and not self._has_private_changes and self._is_in_history(version):
-            self._due_models.clear()
-            self._due_models.append(ModelVersion(version, values.copy()))
-            return
+            values = HistoryValues(self._history, model.layout, version, model.create_undo_log())
+            self._due_models.append(ModelVersion(version, values))
+        else:
+            self.copy_version(version, model.values, is_due, is_rollback)
+
+    def copy_version(self, version: int, values: FloatArray, is_due: bool = True, is_rollback: bool = False) -> None:
         try:
             file = ModelFile.create_temporary(self._config.state_directory, values)
         except OSError as error:
@@ -193,9 +201,9 @@ class HoldoutReporter:
             self._budget.charge_call(start_time, time.monotonic())
 
     def _continue_scoring(self, layout: Layout, holdout: Holdout, model: ModelVersion) -> bool:
-        start_time, files = time.monotonic(), ReferenceFiles(self._config.state_directory, layout)
+        start_time = time.monotonic()
         self._finish_time = float("inf")
-        evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
+        evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout)
         evaluator.lost_versions = self.lost_versions
         if self._restored_models:
             evaluator.restored_model = self._restored_models.pop()
@@ -206,7 +214,7 @@ class HoldoutReporter:
             private_hash = self._parameters.hash_private_tensors()
             self._has_private_changes, evaluator.private_hash = private_hash != evaluator.private_hash, private_hash
         best_version = self._receipt.best_version if self._receipt else None
-        saved_versions = {reference.version for reference in evaluator.references}
+        previous_references = evaluator.references
         try:
             with self._parameters.preserve_values():
                 try:  # Inside the block, whose end runs the postponed signal handlers.
@@ -234,40 +242,94 @@ class HoldoutReporter:
             self._scoring_seconds += time.monotonic() - start_time
             return False
         self._previous_best_version = best_version
-        if isinstance(model.values, np.ndarray):
+        if isinstance(model.values, HistoryValues):
             self._add_from_history(evaluator, layout, model.version)
+        kept_versions = {item.version for item in evaluator.references}
+        for item in (model, *previous_references):
+            if isinstance(item.values, HistoryValues) and item.values.undo_log and item.version not in kept_versions:
+                item.values.undo_log.close()
+        if kept_versions - {item.version for item in previous_references}:
+            self._unsaved_references = evaluator.references
+            if not all(isinstance(reference.values, HistoryValues) for reference in evaluator.references):
+                self._replace_temporary_files(evaluator, layout)
         self._reports.append(report)
-        if any(reference.version not in saved_versions for reference in evaluator.references):
-            try:
-                files.save_references(evaluator.references)
-                evaluator.references = files.open_references()
-            except (OSError, IntegrityError) as error:
-                logger.warning("cannot save the reference version of the trigger probe: %s", error)
         self._finish_time = time.monotonic()
         self._durations.append(self._scoring_seconds + self._finish_time - start_time)
         self._budget.set_capacity(max(self._durations))
         return True
 
-    async def send_reports(self, shared: SharedState, relay: Relay | None) -> None:
+    def _replace_temporary_files(self, evaluator: Evaluator, layout: Layout) -> None:
+        if self.save_references(layout):
+            with contextlib.suppress(OSError):
+                saved = {item.version: item for item in self._create_reference_files(layout).open_references()}
+                evaluator.references = [
+                    item if isinstance(item.values, HistoryValues) else saved.get(item.version, item)
+                    for item in evaluator.references
+                ]
+
+    def save_references(self, layout: Layout) -> bool:
+        """Return whether new references were saved. Any thread may call it."""
+        with self._reference_lock:
+            if not (references := self._unsaved_references):
+                return False
+            try:
+                self._create_reference_files(layout).save_references(references)
+            except (OSError, IntegrityError) as error:
+                logger.warning("cannot save the reference version of the trigger probe: %s", error)
+                return False
+            finally:
+                if self._unsaved_references is references:
+                    self._unsaved_references = []
+            return True
+
+    def list_pinned_versions(self, layout: Layout) -> list[int]:
+        """Return the references that the model history must keep."""
+        versions = [item.version for item in self._evaluator.references] if self._evaluator else []
+        return versions + self._create_reference_files(layout).list_history_versions()
+
+    def _create_reference_files(self, layout: Layout) -> ReferenceFiles:
+        return ReferenceFiles(self._config.state_directory, layout)
+
+    async def send_reports(self, shared: SharedState, relay: Relay | None, layout: Layout) -> None:
         """A report that cannot be delivered is dropped: the next one replaces it."""
         self._signer = Signer(self._config.credentials)  # The files may be replaced for the next start.
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._send_queued_reports(shared))
+            group.create_task(self._send_queued_reports(shared, layout))
             group.create_task(self._download_best_versions(shared, relay))
+            while True:
+                await shared.wait_until(self._list_copied_references)
+                await asyncio.to_thread(self.move_copies_to_files)
 
-    async def _send_queued_reports(self, shared: SharedState) -> None:
+    def _list_copied_references(self) -> list[HistoryValues]:
+        values = [item.values for item in self._evaluator.references] if self._evaluator else []
+        return [item for item in values if isinstance(item, HistoryValues) and item.has_copy]
+
+    def move_copies_to_files(self) -> None:
+        """A reference lasts for minutes, so it leaves the memory once its undo log has become a copy."""
+        for values in self._list_copied_references():
+            values.move_copy_to_file(self._config.state_directory)
+
+    async def _send_queued_reports(self, shared: SharedState, layout: Layout) -> None:
         while True:
             await shared.wait_until(lambda: self._reports)
-            report = self._reports.popleft()
+            report, previous_receipt = self._reports.popleft(), self._receipt
+            if self._unsaved_references:
+                await asyncio.to_thread(self.save_references, layout)
             try:
                 self._receipt = await self.send_report(shared, report)
             except (RefusalError, UnavailableError) as error:
                 logger.warning("the holdout report on version %d was not delivered: %s", report.version, error)
             self.check_local_fall(report)
             shared.notify_change()
-            await asyncio.to_thread(self._publish_status, report)
-            await asyncio.to_thread(self.save_best_version)
-            await asyncio.to_thread(self.save_peak)
+            has_best_stayed = len({item and item.best_version for item in (previous_receipt, self._receipt)}) == 1
+            await asyncio.to_thread(self._save_results, report, has_best_stayed)
+
+    def _save_results(self, report: EvaluationReport, has_best_stayed: bool) -> None:
+        """While the model improves, each best version is replaced at the next report, so saving it would be futile."""
+        self._publish_status(report)
+        if has_best_stayed:
+            self.save_best_version()
+        self.save_peak()
 
     async def _download_best_versions(self, shared: SharedState, relay: Relay | None) -> None:
         """Each receipt allows one attempt. Reports continue meanwhile."""
@@ -351,10 +413,10 @@ class HoldoutReporter:
             message = "local holdout regression: AUPRC fell from %.2f at version %d to %.2f at version %d"
             logger.warning(message, peak.auprc, peak.version, report.auprc, report.version)
 
-    def _create_evaluator(self, layout: Layout, files: ReferenceFiles) -> Evaluator:
+    def _create_evaluator(self, layout: Layout) -> Evaluator:
         load_version = functools.partial(self._parameters.load_version, layout)
         evaluator = Evaluator(layout, load_version, np.random.default_rng(), self.defence)
-        evaluator.references = files.open_references()
+        evaluator.references = self._create_reference_files(layout).open_references()
         self._best_files = ReferenceFiles(self._config.state_directory, layout, BEST_DIRECTORY_NAME)
         for model in self._best_files.open_references():
             evaluator.compared.add_model(model)

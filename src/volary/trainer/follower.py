@@ -243,12 +243,13 @@ class ModelFollower:
     async def _copy_for_evaluation(self, head: VerifiedHead, version: int, is_due: bool) -> None:
         if (is_rollback := version == head.response.rollback_version > 0) or is_due:
             self._reporter.lost_versions = head.response.lost_versions
-            await asyncio.to_thread(self._reporter.copy_version, version, self._model.values, is_due, is_rollback)
+            await asyncio.to_thread(self._reporter.retain_version, version, self._model, is_due, is_rollback)
 
     async def _delete_expired_history(self) -> None:
         if self._history is not None and self._history.needs_deletion:
             state = await self._shared.client.get_state()
             pins = [*state.pins[-_HISTORY_PIN_COUNT:], *([] if state.best_version is None else [state.best_version])]
+            pins += await asyncio.to_thread(self._reporter.list_pinned_versions, self._model.layout)
             await asyncio.to_thread(self._history.delete_expired, self._shared.head.head.version, pins)
 
     def _record_change(self) -> int | None:

@@ -3,16 +3,11 @@
 import os
 import tempfile
 import weakref
-from collections.abc import Sequence
 from io import BufferedRandom, BufferedReader
 from pathlib import Path
 from typing import Self
 
-import numpy as np
-
-from volary.codec.layout import FloatArray, Layout
-from volary.evaluation.versions import ModelVersion
-from volary.files import create_directory, list_files, write_file_atomically
+from volary.codec.layout import FloatArray
 from volary.protocol.errors import IntegrityError
 
 
@@ -39,27 +34,3 @@ class ModelFile:
             raise IntegrityError(f"cannot read model file {self._file.name}: {error}") from error
         if byte_count != target.nbytes:
             raise IntegrityError(f"read {byte_count} bytes of model file {self._file.name}, expected {target.nbytes}")
-
-
-class ReferenceFiles:
-    """Versions that outlast a restart: by default, the trigger probe's references."""
-
-    def __init__(self, state_directory: Path, layout: Layout, name: str = "references.1") -> None:
-        self._directory = state_directory / name
-        self._value_count = layout.size
-
-    def open_references(self) -> list[ModelVersion]:
-        paths = [path for path in list_files(self._directory, "*") if path.name.isdecimal()]
-        versions = sorted(int(path.name) for path in paths if path.stat().st_size == 4 * self._value_count)
-        return [ModelVersion(version, ModelFile((self._directory / str(version)).open("rb"))) for version in versions]
-
-    def save_references(self, references: Sequence[ModelVersion]) -> None:
-        create_directory(self._directory)
-        references_by_path = {self._directory / str(reference.version): reference for reference in references}
-        existing_paths = set(self._directory.iterdir())
-        for path in existing_paths - references_by_path.keys():
-            path.unlink()
-        values = np.empty(self._value_count, np.float32)
-        for path in references_by_path.keys() - existing_paths:
-            references_by_path[path].read_into(values, 0)
-            write_file_atomically(path, values.data.cast("B"))

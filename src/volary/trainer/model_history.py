@@ -2,23 +2,28 @@
 
 A segment is a copy of the model, `<version>.model`, and the deltas that follow it, `<version>.delta`. Files are not
 fsynced, since a restored model is compared with the hash in the rollback's manifest. An evaluation detects missing and
-truncated files.
+truncated files, and fsyncs those of its references.
 """
 
 import contextlib
 import functools
 import itertools
 import logging
+import os
 import shutil
 from collections.abc import Collection
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.client.download import LocalModel, Position
+from volary.client.undo_log import UndoLog
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta
+from volary.files import sync_directory
 from volary.protocol.chain import Rollback
+from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError
 from volary.trainer.model_files import ModelFile
 
@@ -64,6 +69,16 @@ class HistoryReader:
         for delta_version in range(start + 1, version + 1):
             apply_delta(layout, values, self._get_path(delta_version, "delta").read_bytes())
 
+    def sync_version(self, version: int) -> None:
+        """Make the files of `version` durable, or raise OSError or IntegrityError."""
+        if (start := self._find_segment(version)) is None:
+            raise IntegrityError(f"the model history has no version {version}")
+        for number in range(start, version + 1):
+            with self._get_path(number, "model" if number == start else "delta").open("rb") as file:
+                os.fsync(file.fileno())
+        sync_directory(self._directory)
+        sync_directory(self._directory.parent)
+
     def rebuild_version(self, layout: Layout, version: int) -> ModelFile:
         """Return a temporary file, or raise IntegrityError."""
         try:
@@ -94,9 +109,9 @@ class ModelHistory(HistoryReader):
             if shutil.disk_usage(self._directory).free < _RESERVED_MODEL_COUNT * self._model.values.nbytes:
                 self.needs_deletion |= version % VERSIONS_PER_SEGMENT == 0
             elif delta is not None and start is not None and version - start < VERSIONS_PER_SEGMENT:
-                self._get_path(version, "delta").write_bytes(delta)
+                _overwrite_file(self._get_path(version, "delta"), delta)
             else:
-                self._get_path(version, "model").write_bytes(self._model.values.data)
+                _overwrite_file(self._get_path(version, "model"), self._model.values.data)
                 self._segment_starts.add(version)
                 self.needs_deletion = True
         except OSError as error:
@@ -109,6 +124,7 @@ class ModelHistory(HistoryReader):
         model = self._model
         try:
             with model.lock:
+                model.prepare_change()
                 model.position = model.recent_deltas = None
                 self._read_version(model.layout, rollback.version, model.values)
             model.apply_rollback(position, rollback)
@@ -132,10 +148,18 @@ class ModelHistory(HistoryReader):
                     self._get_path(start, "model").unlink()
 
 
-class HistoryValues:
-    """The parameters of a version in `history`. They are rebuilt at the first read, which most versions never get."""
+def _overwrite_file(path: Path, data: Buffer) -> None:
+    """A restart records some versions again. A reference may need their files, so they are never empty meanwhile."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(data)
+        file.truncate()
 
-    def __init__(self, history: HistoryReader, layout: Layout, version: int) -> None:
+
+class HistoryValues:
+    """The parameters of a version in `history`. Without `undo_log`, or once that is closed, a read rebuilds them."""
+
+    def __init__(self, history: HistoryReader, layout: Layout, version: int, undo_log: UndoLog | None = None) -> None:
+        self.undo_log = undo_log
         self._layout = layout
         self._history = history
         self._version = version
@@ -144,5 +168,20 @@ class HistoryValues:
     def _file(self) -> ModelFile:
         return self._history.rebuild_version(self._layout, self._version)
 
+    @property
+    def has_copy(self) -> bool:
+        return self.undo_log is not None and self.undo_log.get_copy() is not None
+
+    def move_copy_to_file(self, directory: Path) -> None:
+        """Writing the copy is faster than rebuilding the version."""
+        if self.undo_log is not None and (copy := self.undo_log.get_copy()) is not None:
+            with contextlib.suppress(OSError):
+                self._file = ModelFile.create_temporary(directory, copy)
+            self.undo_log.close()
+
     def read_into(self, target: FloatArray, offset: int) -> None:
-        self._file.read_into(target, offset)
+        if not self.read_ranges(np.array([offset], np.intp), target):
+            self._file.read_into(target, offset)
+
+    def read_ranges(self, starts: NDArray[np.intp], output: FloatArray) -> bool:
+        return self.undo_log is not None and self.undo_log.read_ranges(starts, output)

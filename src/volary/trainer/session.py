@@ -85,6 +85,7 @@ class Session:
 
     def release_model(self) -> None:
         """Free the large buffers after `stop`. The ended tasks are in reference cycles, which are collected late."""
+        self.model.close_undo_logs()
         self.model.values, self.model.lookahead, self.model.recent_deltas = np.empty(0, np.float32), None, None
         self._model_file.release_values()
 
@@ -135,6 +136,8 @@ class Session:
         self.shared.notifications.put(None)
         if self._follower is not None:
             self._follower.save_checkpoint()
+            self._reporter.save_references(self.model.layout)
+            self._reporter.save_best_version()
 
     async def _run_until_stopped(self, parameters: ParameterAdapter) -> None:
         async with asyncio.TaskGroup() as group:
@@ -166,7 +169,7 @@ class Session:
                 group.create_task(follow_roster(shared, relay, roster_confirmed := asyncio.Event()))
                 group.create_task(follow_starvation(shared))
                 group.create_task(self._follower.run())
-                group.create_task(self._reporter.send_reports(shared, relay))
+                group.create_task(self._reporter.send_reports(shared, relay, self.model.layout))
                 await roster_confirmed.wait()
                 sender = UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder)
                 group.create_task(sender.run())

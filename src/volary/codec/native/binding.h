@@ -52,4 +52,8 @@ PyObject *call_rebase_parameters(PyObject *module, PyObject *arguments);
 
 extern PyMethodDef batch_methods[], table_methods[]; /* batch_binding.c and tables_binding.c */
 
+/* undo.c */
+PyObject *call_save_lines(PyObject *module, PyObject *arguments);
+PyObject *call_read_ranges(PyObject *module, PyObject *arguments);
+
 #endif

@@ -160,6 +160,8 @@ static PyMethodDef methods[] = {
     {"find_changes", call_find_changes, METH_VARARGS, NULL},
     {"transfer_entries", call_transfer_entries, METH_VARARGS, NULL},
     {"rebase_parameters", call_rebase_parameters, METH_VARARGS, NULL},
+    {"save_lines", call_save_lines, METH_VARARGS, NULL},
+    {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

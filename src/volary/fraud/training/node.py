@@ -69,10 +69,10 @@ async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification
     return decode_specification(genesis.application), head.manifest.genesis_hash, has_weight_decay
 
 
-def set_holdout(trainer: Trainer, model: FraudModel, records: LocalRecords | None) -> None:
+def set_holdout(trainer: Trainer, parameters: ModelParameters, records: LocalRecords | None) -> None:
     """None removes the holdout, whose files are gone."""
-    no_records = allocate_dataset(model.specification.schema, 0)
-    arguments = describe_holdout(records or Sample(no_records, no_records, 0, 0, 0), model.compute_scores)
+    no_records = allocate_dataset(parameters.model.specification.schema, 0)
+    arguments = describe_holdout(records or Sample(no_records, no_records, 0, 0, 0), parameters.compute_scores)
     trainer.set_holdout(*arguments, split="time" if records and records.state.is_later_than_training else "random")
     trainer._set_holdout_population(describe_population(records, records.stream_holdout) if records else None)
 
@@ -136,7 +136,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     optimizer.has_weight_decay = has_weight_decay
     controller = UpdateController(optimizer, lambda: trainer.bank_count)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
-    on_refresh = functools.partial(set_holdout, trainer, model)
+    on_refresh = functools.partial(set_holdout, trainer, parameters)
     on_refresh(records)
     log_warnings(records)
     trainer.set_data_problem(get_data_problem(records))

@@ -53,7 +53,7 @@ class ReferenceModel(Model):
     def __init__(self, settings: ModelSettings) -> None:
         self._settings = settings
         self.network = FraudModel(design_model(settings.schema, settings.parameter_count, settings.seed))
-        self.parameters = ModelParameters(self.network)
+        self.parameters: ModelParameters = ModelParameters(self.network)
         self.application = encode_specification(self.network.specification)
 
     def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
@@ -65,7 +65,7 @@ class ReferenceModel(Model):
         return ReferenceOptimizer(optimizer)
 
     def compute_scores(self, dataset: Dataset) -> FloatArray:
-        return self.network.compute_scores(dataset)
+        return self.parameters.compute_scores(dataset)
 
     def run_loop(self, trainer: BaseTrainer, optimizer: Optimizer, pace: Pace) -> None:
         schedule = WorkSchedule(step_count=pace.step_count, work_period_seconds=pace.work_period_seconds)
