@@ -9,7 +9,7 @@ from blake3 import blake3
 from tests.support.codec_reference import generate_payload, generate_values, mutate_payload
 from tests.support.slices import SLICED_LAYOUT, SPARSE_LAYOUTS, ReplayExchange, retain_pieces, run_participants
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation import step
+from volary.aggregation import similarity, step
 from volary.aggregation.kernels import UpdateBatch
 from volary.aggregation.shard import Shard
 from volary.aggregation.spectrum import MAX_AMPLIFICATION, flatten_spectra
@@ -94,7 +94,10 @@ def test_lost_slice_is_recomputed_from_the_combined_values(second_input):
 
 
 @pytest.mark.parametrize("layout", [SLICED_LAYOUT, SPARSE_LAYOUTS[1]], ids=["large_matrices", "small_matrix"])
-def test_condensed_exchanges_give_the_same_result(layout, monkeypatch):
+def test_condensed_exchanges_give_the_same_result_from_the_same_cosines(layout, monkeypatch):
+    monkeypatch.setattr(
+        similarity, "submit_voter_cosines", lambda each, voters, _: each.submit_cosines(each.select_rows(voters))
+    )
     rng, chain = np.random.default_rng(0), StepChain(layout, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT)
     for hostile_count in (0, 2, 8):
         payloads = generate_honest_payloads(layout, rng, TRAINER_COUNT - hostile_count)

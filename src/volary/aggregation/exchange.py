@@ -6,6 +6,7 @@ Invariant: a partial result depends on one slice only, and partial results are c
 depends on which participant holds which slices.
 """
 
+import itertools
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -15,7 +16,8 @@ from numpy.typing import NDArray
 from volary.protocol.encoding import decode_object, encode_object
 
 Arrays: TypeAlias = Sequence[NDArray[Any]]
-_EncodedArrays: TypeAlias = list[list[tuple[str, tuple[int, ...], memoryview]]]
+_EncodedArrays: TypeAlias = list[list[tuple[str, tuple[int, ...], memoryview] | int]]
+"""By reduction. An integer is the index of an equal array among all that precede it."""
 
 
 class Exchange(Protocol):
@@ -43,10 +45,10 @@ class Reduction(NamedTuple):
 class Collective:
     """Sends all reductions that were submitted since the last exchange in one round trip."""
 
-    def __init__(self, slice_count: int, exchange: Exchange | None = None) -> None:
-        """Without `exchange`, this participant holds every slice."""
+    def __init__(self, slice_count: int, exchange: Exchange | None = None, is_condensed: bool = False) -> None:
+        """Without `exchange`, this participant holds every slice. With `is_condensed`, equal arrays are sent once."""
         self.held_slices = sorted(exchange.held_slices) if exchange else list(range(slice_count))
-        self._exchange = exchange
+        self._exchange, self._is_condensed = exchange, is_condensed
         self._pending: list[tuple[Reduction, list[NDArray[Any]]]] = []
 
     @property
@@ -81,19 +83,24 @@ class Collective:
     def _exchange_partials(self, exchange: Exchange, reductions: Sequence[Reduction]) -> list[Arrays]:
         def combine(encoded_partials: Sequence[bytes]) -> bytes:
             by_reduction = zip(reductions, zip(*map(_decode_arrays, encoded_partials), strict=True), strict=True)
-            return _encode_arrays([reduction.combine(partials) for reduction, partials in by_reduction])
+            return self._encode_arrays([reduction.combine(partials) for reduction, partials in by_reduction])
 
         partials = {
-            slice_index: _encode_arrays([reduction.partials[position] for reduction in reductions])
+            slice_index: self._encode_arrays([reduction.partials[position] for reduction in reductions])
             for position, slice_index in enumerate(self.held_slices)
         }
         return [list(map(np.array, group)) for group in _decode_arrays(exchange.combine_partials(partials, combine))]
 
+    def _encode_arrays(self, groups: Sequence[Arrays]) -> bytes:
+        first_indices: dict[tuple[str, tuple[int, ...], bytes], int] = {}
+        indices = itertools.count()
 
-def _encode_arrays(groups: Sequence[Arrays]) -> bytes:
-    return encode_object(
-        [[(array.dtype.str, array.shape, _encode_values(array)) for array in group] for group in groups]
-    )
+        def encode_array(array: NDArray[Any]) -> object:
+            encoded, index = (array.dtype.str, array.shape, _encode_values(array)), next(indices)
+            first_index = first_indices.setdefault(encoded, index) if self._is_condensed else index
+            return encoded if first_index == index else first_index
+
+        return encode_object([list(map(encode_array, group)) for group in groups])
 
 
 def _encode_values(array: NDArray[Any]) -> bytes:
@@ -103,7 +110,8 @@ def _encode_values(array: NDArray[Any]) -> bytes:
 
 def _decode_arrays(data: bytes) -> list[Arrays]:
     """The arrays are read-only views of `data`, at any alignment."""
-    return [
-        [np.frombuffer(values, dtype).reshape(shape) for dtype, shape, values in group]
-        for group in decode_object(data, _EncodedArrays)
-    ]
+    groups, arrays = decode_object(data, _EncodedArrays), list[NDArray[Any]]()
+    for item in itertools.chain.from_iterable(groups):
+        arrays.append(arrays[item] if isinstance(item, int) else np.frombuffer(item[2], item[0]).reshape(item[1]))
+    remaining = iter(arrays)
+    return [list(itertools.islice(remaining, len(group))) for group in groups]

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import Table, sum_in_order
+from volary.codec import _native
 
 _SIGNIFICAND_BITS = 53
 _SQUARING_COUNT = 8
@@ -22,11 +23,10 @@ _ROOT_TOLERANCE = 1e-4
 def round_operand(matrix: NDArray[np.floating[Any]], term_count: int) -> Table:
     """Round `matrix`, so that a sum of `term_count` products with another such matrix is exact."""
     bit_count = (_SIGNIFICAND_BITS - (term_count - 1).bit_length()) // 2
-    exponent = math.frexp(max(matrix.max(), -matrix.min()))[1]
-    # The last bit of `shift` has the value 2**(exponent - bit_count).
-    shift = math.ldexp(0.75, exponent - bit_count + _SIGNIFICAND_BITS)
-    rounded: Table = np.add(matrix, shift, dtype=np.float64)
-    rounded -= shift
+    if matrix.flags.f_contiguous and not matrix.flags.c_contiguous:
+        return round_operand(matrix.T, term_count).T
+    rounded = np.empty(matrix.shape)
+    _native.round_values(np.ascontiguousarray(matrix), bit_count, rounded)
     return rounded
 
 

@@ -38,7 +38,7 @@ class Shard:
         """`is_condensed` selects fewer and smaller exchanges, which participants of rule version 8 cannot read."""
         self.is_condensed = is_condensed and slice_count > 1
         self.layout, self.slice_count, self.thread_count = layout, slice_count, thread_count
-        self.collective = Collective(slice_count, exchange)
+        self.collective = Collective(slice_count, exchange, self.is_condensed)
         self.all_slices = create_slices(layout, slice_count)
         self.set_slices([self.all_slices[index] for index in self.collective.held_slices])
 

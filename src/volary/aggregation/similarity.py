@@ -13,6 +13,7 @@ from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Table, sketch_delta
 from volary.aggregation.sketches import SlicedSketches
 from volary.aggregation.state import Reference
+from volary.aggregation.voter_cosines import submit_voter_cosines
 from volary.protocol.roster import get_bank
 
 COPY_DISTANCE_SHARE = 0.2
@@ -64,7 +65,8 @@ def compare_updates(
     shard, seed, voters = inputs.batch.shard, inputs.seal.seed, inputs.select_voters()
     sketches, fixed_sketches = update_sketches
     delta = sketch_delta(shard, inputs.parent_delta, seed, ~shard.layout.is_state * tensor_factors, sketches.width)
-    get_cosines, get_delta_cosines = map(sketches.submit_cosines, [sketches.select_rows(voters), delta])
+    get_cosines = submit_voter_cosines(sketches, voters, len(inputs.trainers))
+    get_delta_cosines = sketches.submit_cosines(delta)
     get_fixed_norms = fixed_sketches.submit_norms()
     # A reference of an unsliced rule has other columns.
     size = shard.slice_count * REFERENCE_ROW_COUNT * math.ceil(fixed_sketches.width / 8)

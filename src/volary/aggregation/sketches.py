@@ -13,10 +13,10 @@ from volary.aggregation.shard import Shard
 from volary.aggregation.threads import Job, run_jobs
 from volary.codec import _native
 
-_COSINE_UNIT = 2**15 - 1
+COSINE_UNIT = 2**15 - 1
 """As in native/tables.h."""
 _CACHE_LINE_SIZE = 64
-_PRODUCTS_PER_NANOSECOND = 128
+PRODUCTS_PER_NANOSECOND = 128
 
 
 def allocate_rows(shape: tuple[int, ...]) -> NDArray[np.int16]:
@@ -59,11 +59,11 @@ class SlicedSketches:
     ) -> None:
         """`parts` has the sketches of each held slice, with `width` columns. `squared_norms` are theirs, if known."""
         self.shard, self.parts, self.width = shard, parts, width
-        self._squared_norms = squared_norms or [part.compute_squared_norms() for part in parts]
+        self.squared_norms = squared_norms or [part.compute_squared_norms() for part in parts]
 
     def select_rows(self, indices: NDArray[np.intp]) -> Self:
         parts = self.shard.map_in_threads(lambda part: part.select_rows(indices), self.parts)
-        return type(self)(self.shard, parts, self.width, [norms[indices] for norms in self._squared_norms])
+        return type(self)(self.shard, parts, self.width, [norms[indices] for norms in self.squared_norms])
 
     def unpack_signs(self, signs: bytes, row_count: int) -> Self:
         """Return sketches of the same width whose entries are 1 or -1. `signs` are bits, by slice and then by row."""
@@ -75,8 +75,8 @@ class SlicedSketches:
 
     def submit_norms(self) -> Callable[[], Table]:
         """Like `submit_cosines`, for the norm of each row."""
-        partials = [[squared_norms] for squared_norms in self._squared_norms]
-        reduction = Reduction(partials, lambda partials: [_combine_norms([norms for (norms,) in partials])])
+        partials = [[squared_norms] for squared_norms in self.squared_norms]
+        reduction = Reduction(partials, lambda partials: [combine_norms([norms for (norms,) in partials])])
         get_result = self.shard.collective.submit_reduction(reduction)
         return lambda: get_result()[0]
 
@@ -88,7 +88,7 @@ class SlicedSketches:
         is_rounded = self.shard.slice_count > 1
 
         def prepare_slice(position: int) -> tuple[Job, Arrays]:
-            squared_norms = self._squared_norms[position], other._squared_norms[position]
+            squared_norms = self.squared_norms[position], other.squared_norms[position]
             (rows, units), norms = self.parts[position], np.sqrt(squared_norms[0])
             right = (*other.parts[position], np.sqrt(squared_norms[1]))
             cosines: NDArray[Any] = np.empty((len(rows), len(right[0])), np.int16 if is_rounded else np.float64)
@@ -97,7 +97,7 @@ class SlicedSketches:
                 left = rows[start:stop], units[start:stop], norms[start:stop]
                 _native.compare_rows(left, right, self.width, is_rounded, cosines[start:stop])
 
-            cost = rows.size // 8 + cosines.size * self.width // _PRODUCTS_PER_NANOSECOND
+            cost = rows.size // 8 + cosines.size * self.width // PRODUCTS_PER_NANOSECOND
             return Job(compare_range, len(rows), cost), [cosines, *squared_norms] if is_rounded else [cosines]
 
         prepared = list(map(prepare_slice, range(len(self.parts))))
@@ -117,7 +117,7 @@ def submit_slice_sum(shard: Shard, partials: Sequence[Arrays]) -> Callable[[], T
     return lambda: get_result()[0]
 
 
-def _combine_norms(squared_norms: Sequence[Table] | Table) -> Table:
+def combine_norms(squared_norms: Sequence[Table] | Table) -> Table:
     return np.sqrt(sum_in_order(np.array(squared_norms), axis=0))
 
 
@@ -125,8 +125,8 @@ def _combine_cosines(partials: Sequence[Arrays]) -> Arrays:
     if len(partials) == 1:
         return partials[0]
     left, right = (np.array([partial[index] for partial in partials]) for index in (1, 2))
-    left_factors = divide_or_zero(np.sqrt(left) / _COSINE_UNIT, _combine_norms(left)).astype(np.float32)
-    right_factors = divide_or_zero(np.sqrt(right), _combine_norms(right)).astype(np.float32)
+    left_factors = divide_or_zero(np.sqrt(left) / COSINE_UNIT, combine_norms(left)).astype(np.float32)
+    right_factors = divide_or_zero(np.sqrt(right), combine_norms(right)).astype(np.float32)
     cosines = np.zeros((left.shape[1], right.shape[1]), np.float32)
     for (slice_cosines, *_), *factors in zip(partials, left_factors, right_factors, strict=True):
         _native.add_cosines(slice_cosines, factors[0], factors[1], cosines)

@@ -125,10 +125,24 @@ def multiply_rows(left: _Rows, right: _Rows, width: int, products: NDArray[np.in
 def compare_rows(left: _Sketches, right: _Sketches, width: int, is_rounded: bool, cosines: _Rows | _Table, /) -> None:
     """`cosines` is int16 if `is_rounded`."""
 
+def compare_pairs(
+    sketches: _Sketches,
+    width: int,
+    pair_range: tuple[_Indices, int, int, int],
+    code_table: bytes,
+    cosines: NDArray[np.uint8] | _Table,
+    /,
+) -> None:
+    """`pair_range` is (order, voter_count, start, stop). `cosines` is uint8 unless `code_table` is empty."""
+
+def add_pairs(
+    codes: NDArray[np.uint8], levels: _Floats, factors: _Floats, voter_count: int, sums: _Floats, /
+) -> None: ...
 def add_cosines(cosines: _Rows, left_factors: _Floats, right_factors: _Floats, sums: _Floats, /) -> None: ...
 def sum_rows(
     rows: _Rows, coefficients: NDArray[np.int32], groups: _Indices, width: int, sums: NDArray[np.int64], /
 ) -> None: ...
+def round_values(values: _Floats | _Table, bit_count: int, rounded: _Table, /) -> None: ...
 def measure_chunks(values: _Floats, chunks: _Indices, sums: _Table, /) -> None:
     """For each row (start, stop, term_count) of `chunks`, write the absolute sum and the squared norm."""
 

@@ -3,7 +3,7 @@
 
 #include <stdlib.h>
 
-enum { TILE_SIZE = 4, PANEL_SIZE = 64 /* rows of `right` that stay in the L2 cache */ };
+enum { TILE_SIZE = 4, PANEL_SIZE = 131072 /* entries of `right` that stay in the L2 cache */ };
 
 typedef void TileKernel(const int16_t *left[TILE_SIZE], const int16_t *right[TILE_SIZE], size_t width,
                         int32_t products[TILE_SIZE][TILE_SIZE]);
@@ -66,30 +66,42 @@ INLINE TileKernel *select_tile_kernel(size_t width) {
     return multiply_tile;
 }
 
-/* A tile that extends past the last row repeats that row. */
-void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
-                   int32_t *products) {
+INLINE size_t get_row_index(const uint32_t *order, size_t position) { return order ? order[position] : position; }
+
+/* Fill [row - start][column] for the columns below `voter_count`; with an `order`, at least those up to the row.
+ * A tile that extends past the last row repeats that row. */
+static void multiply_range(const int16_t *left, const int16_t *right, size_t width, PairRange range,
+                           int32_t *products) {
     TileKernel *multiply = select_tile_kernel(width);
-    size_t panel_size = width > 2048 ? PANEL_SIZE / 4 : PANEL_SIZE;
-    for (size_t panel = 0; panel < right_count; panel += panel_size)
-        for (size_t row = 0; row < left_count; row += TILE_SIZE)
-            for (size_t column = panel; column < MIN(panel + panel_size, right_count); column += TILE_SIZE) {
+    size_t column_count = range.voter_count, panel_size = TILE_SIZE * MAX(PANEL_SIZE / TILE_SIZE / MAX(width, 1), 1);
+    for (size_t panel = 0; panel < column_count; panel += panel_size)
+        for (size_t row = range.start; row < range.stop; row += TILE_SIZE) {
+            size_t stop = MIN(MIN(panel + panel_size, column_count), range.order ? row + TILE_SIZE : SIZE_MAX);
+            for (size_t column = panel; column < stop; column += TILE_SIZE) {
                 const int16_t *left_rows[TILE_SIZE], *right_rows[TILE_SIZE];
                 for (size_t i = 0; i < TILE_SIZE; i++) {
-                    left_rows[i] = left + MIN(row + i, left_count - 1) * width;
-                    right_rows[i] = right + MIN(column + i, right_count - 1) * width;
+                    left_rows[i] = left + get_row_index(range.order, MIN(row + i, range.stop - 1)) * width;
+                    right_rows[i] = right + get_row_index(range.order, MIN(column + i, column_count - 1)) * width;
                 }
                 int32_t sums[TILE_SIZE][TILE_SIZE];
                 multiply(left_rows, right_rows, width, sums);
-                for (size_t i = 0; i < MIN(left_count - row, TILE_SIZE); i++) {
-                    int32_t *target = products + (row + i) * right_count + column;
-                    if (right_count - column >= TILE_SIZE)
+                for (size_t i = 0; i < MIN(range.stop - row, TILE_SIZE); i++) {
+                    int32_t *target = products + (row - range.start + i) * column_count + column;
+                    if (column_count - column >= TILE_SIZE)
                         memcpy(target, sums[i], sizeof sums[i]);
                     else
-                        memcpy(target, sums[i], (right_count - column) * sizeof *target);
+                        memcpy(target, sums[i], (column_count - column) * sizeof *target);
                 }
             }
+        }
 }
+
+void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
+                   int32_t *products) {
+    multiply_range(left, right, width, (PairRange){NULL, right_count, 0, left_count}, products);
+}
+
+INLINE int32_t round_cosine(double cosine) { return (int32_t)(cosine * COSINE_UNIT + 0x1.8p52 - 0x1.8p52); }
 
 INLINE double compute_cosine(int32_t product, double unit, double norm) { return norm > 0 ? product * unit / norm : 0; }
 
@@ -99,18 +111,54 @@ DISPATCHED Status compare_rows(Rows left, Rows right, size_t width, double *cosi
     if (!products) return STATUS_NO_MEMORY;
     multiply_rows(left.rows, left.count, right.rows, right.count, width, products);
     for (size_t i = 0; i < left.count; i++) {
-        double unit = left.units[i], norm = left.norms[i], rounder = 0x1.8p52;
+        double unit = left.units[i], norm = left.norms[i];
         for (size_t j = 0; j < right.count; j++) {
             size_t cell = i * right.count + j;
             double cosine = compute_cosine(products[cell], unit * right.units[j], norm * right.norms[j]);
             if (cosines)
                 cosines[cell] = cosine;
             else
-                rounded_cosines[cell] = (int16_t)(int32_t)(cosine * COSINE_UNIT + rounder - rounder);
+                rounded_cosines[cell] = (int16_t)round_cosine(cosine);
         }
     }
     free(products);
     return STATUS_OK;
+}
+
+/* Write doubles, or else for each rounded cosine the byte of `code_table` at its 16 bits. */
+DISPATCHED Status compare_pairs(Rows rows, size_t width, PairRange range, const uint8_t *code_table, void *cosines) {
+    size_t voter_count = range.voter_count, product_count = (range.stop - range.start) * voter_count;
+    double *units = malloc(2 * voter_count * sizeof(double) + product_count * sizeof(int32_t) + 1);
+    if (!units) return STATUS_NO_MEMORY;
+    double *norms = units + voter_count;
+    int32_t *products = (int32_t *)(norms + voter_count);
+    for (size_t j = 0; j < voter_count; j++) units[j] = rows.units[range.order[j]];
+    for (size_t j = 0; j < voter_count; j++) norms[j] = rows.norms[range.order[j]];
+    multiply_range(rows.rows, rows.rows, width, range, products);
+    for (size_t row = range.start; row < range.stop; row++, products += voter_count) {
+        size_t first = count_pairs(row, voter_count), count = MIN(row + 1, voter_count);
+        double unit = rows.units[range.order[row]], norm = rows.norms[range.order[row]];
+        for (size_t j = 0; j < count; j++) {
+            double cosine = compute_cosine(products[j], unit * units[j], norm * norms[j]);
+            if (code_table)
+                products[j] = round_cosine(cosine);
+            else
+                ((double *)cosines)[first + j] = cosine;
+        }
+        for (size_t j = 0; code_table && j < count; j++)
+            ((uint8_t *)cosines)[first + j] = code_table[(uint16_t)products[j]];
+    }
+    free(units);
+    return STATUS_OK;
+}
+
+/* Add to each pair's sum the level of its code, times the factors of its two rows. */
+DISPATCHED void add_pairs(const uint8_t *codes, const float *levels, const float *factors, size_t row_count,
+                          size_t voter_count, float *restrict sums) {
+    for (size_t row = 0, count; row < row_count; row++, codes += count, sums += count) {
+        count = MIN(row + 1, voter_count);
+        for (size_t j = 0; j < count; j++) sums[j] += levels[codes[j]] * factors[row] * factors[j];
+    }
 }
 
 /* `rounded_cosines` are int16 at any alignment. */

@@ -11,6 +11,21 @@ INLINE uint64_t to_double_bits(double value) {
     return bits;
 }
 
+/* Round float or double `values` to multiples of the one power of two that leaves the largest `bit_count` bits. */
+DISPATCHED void round_values(const void *values, bool is_single, size_t count, int bit_count,
+                             double *restrict rounded) {
+    const float *singles = values;
+    const double *doubles = values;
+    uint64_t peak_bits = is_single ? to_double_bits(find_peak(singles, count)) : 0;
+    for (size_t i = 0; !is_single && i < count; i++) peak_bits = MAX(peak_bits, to_double_bits(doubles[i]) << 1 >> 1);
+    double peak;
+    memcpy(&peak, &peak_bits, sizeof peak);
+    int exponent = 0;
+    if (isfinite(peak)) frexp(peak, &exponent);
+    double shift = ldexp(0.75, exponent - bit_count + DBL_MANT_DIG); /* Its last bit is 2^(exponent - bit_count). */
+    for (size_t i = 0; i < count; i++) rounded[i] = (is_single ? singles[i] : doubles[i]) + shift - shift;
+}
+
 /* The values are rounded as by round_operand in aggregation/matrices.py, so both sums are exact. */
 DISPATCHED void measure_chunk(const float *values, Chunk chunk, double *absolute_sum, double *squared_norm) {
     float peak = find_peak(values + chunk.start, chunk.stop - chunk.start);

@@ -46,6 +46,45 @@ static PyObject *call_compare_rows(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *call_compare_pairs(PyObject *module, PyObject *arguments) {
+    BUFFER(row_values);
+    BUFFER(units);
+    BUFFER(norms);
+    BUFFER(order);
+    BUFFER(code_table);
+    BUFFER(cosines);
+    unsigned int width, voter_count, start, stop;
+    if (!PyArg_ParseTuple(arguments, "(y*y*y*)I(y*III)y*w*", &row_values, &units, &norms, &width, &order, &voter_count,
+                          &start, &stop, &code_table, &cosines))
+        return NULL;
+    Rows rows = {row_values.buf, units.buf, norms.buf, LENGTH(units, double)};
+    PairRange range = {order.buf, voter_count, start, stop};
+    REQUIRE(LENGTH(row_values, int16_t) == rows.count * width && norms.len == units.len);
+    REQUIRE(LENGTH(order, uint32_t) == rows.count && voter_count <= rows.count && start <= stop && stop <= rows.count);
+    for (size_t i = 0; i < rows.count; i++) REQUIRE(range.order[i] < rows.count);
+    REQUIRE(code_table.len == 0 || code_table.len == UINT16_MAX + 1);
+    REQUIRE((code_table.len ? LENGTH(cosines, uint8_t) : LENGTH(cosines, double)) ==
+            count_pairs(rows.count, voter_count));
+    Status status;
+    RUN_WITHOUT_GIL(status = compare_pairs(rows, width, range, code_table.len ? code_table.buf : NULL, cosines.buf));
+    if (status) return PyErr_NoMemory();
+    Py_RETURN_NONE;
+}
+
+static PyObject *call_add_pairs(PyObject *module, PyObject *arguments) {
+    BUFFER(codes);
+    BUFFER(levels);
+    BUFFER(factors);
+    BUFFER(sums);
+    unsigned int voter_count;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*Iw*", &codes, &levels, &factors, &voter_count, &sums)) return NULL;
+    size_t row_count = LENGTH(factors, float), count = count_pairs(row_count, voter_count);
+    REQUIRE(LENGTH(levels, float) == COSINE_CODE_COUNT && LENGTH(codes, uint8_t) == count);
+    REQUIRE(LENGTH(sums, float) == count);
+    RUN_WITHOUT_GIL(add_pairs(codes.buf, levels.buf, factors.buf, row_count, voter_count, sums.buf));
+    Py_RETURN_NONE;
+}
+
 static PyObject *call_add_cosines(PyObject *module, PyObject *arguments) {
     BUFFER(cosines);
     BUFFER(left);
@@ -69,6 +108,19 @@ static PyObject *call_sum_rows(PyObject *module, PyObject *arguments) {
     REQUIRE(width > 0 && LENGTH(rows, int16_t) == count * width && LENGTH(coefficients, int32_t) == count);
     for (size_t row = 0; row < count; row++) REQUIRE(((uint32_t *)groups.buf)[row] < LENGTH(sums, int64_t) / width);
     RUN_WITHOUT_GIL(sum_rows(rows.buf, coefficients.buf, groups.buf, count, width, sums.buf));
+    Py_RETURN_NONE;
+}
+
+static PyObject *call_round_values(PyObject *module, PyObject *arguments) {
+    BUFFER(values);
+    BUFFER(rounded);
+    int bit_count;
+    if (!PyArg_ParseTuple(arguments, "y*iw*", &values, &bit_count, &rounded)) return NULL;
+    size_t count = LENGTH(rounded, double);
+    bool is_single = values.len < rounded.len;
+    REQUIRE((is_single ? LENGTH(values, float) : LENGTH(values, double)) == count);
+    REQUIRE(bit_count >= 0 && bit_count < DBL_MANT_DIG);
+    RUN_WITHOUT_GIL(round_values(values.buf, is_single, count, bit_count, rounded.buf));
     Py_RETURN_NONE;
 }
 
@@ -116,8 +168,11 @@ static PyObject *call_compute_trimmed_means(PyObject *module, PyObject *argument
 PyMethodDef table_methods[] = {
     {"multiply_rows", call_multiply_rows, METH_VARARGS, NULL},
     {"compare_rows", call_compare_rows, METH_VARARGS, NULL},
+    {"compare_pairs", call_compare_pairs, METH_VARARGS, NULL},
+    {"add_pairs", call_add_pairs, METH_VARARGS, NULL},
     {"add_cosines", call_add_cosines, METH_VARARGS, NULL},
     {"sum_rows", call_sum_rows, METH_VARARGS, NULL},
+    {"round_values", call_round_values, METH_VARARGS, NULL},
     {"measure_chunks", call_measure_chunks, METH_VARARGS, NULL},
     {"encode_sort_keys", call_encode_sort_keys, METH_VARARGS, NULL},
     {"compute_trimmed_means", call_compute_trimmed_means, METH_VARARGS, NULL},
