@@ -8,7 +8,8 @@ On one machine:
 
 On separate machines: `prepare`, copy DIRECTORY to the same path everywhere, run `volary store init` and
 `volary store run` on each DIRECTORY/replica<i>.toml and `volary storage run` on each DIRECTORY/storage<i>.toml, then
-`generate` on one or more machines, and `report`.
+`generate` on one or more machines, and `report`. `worst_storage_pair` in DIRECTORY/run.json names the two storage nodes
+whose failure costs the most, which are those that `run` kills.
 
 For faults on separate machines, `prepare --is-audited`, and run `audit` beside the generator for longer than it. The
 report summarizes each fault that has `fault` and `fault_end` events in any history*.jsonl file.
@@ -98,6 +99,7 @@ def parse_arguments():
     parser.add_argument("directory", type=lambda text: Path(text).absolute(), help="must not hold an earlier run")
     parser.add_argument("--parameter-count", type=int, default=1_000_000)
     parser.add_argument("--entry-count", type=int, help="run, generate: of an update; default the limit")
+    parser.add_argument("--skew", type=float, default=0, help="run, generate: share of clients that prefer one node")
     parser.add_argument("--buffer-size", type=int, help="run, prepare: K; default from the number of identities")
     parser.add_argument("--identity-count", type=int, default=1200)
     parser.add_argument("--rate", type=float, default=40, help="offered updates per second, over all machines")

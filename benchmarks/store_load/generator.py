@@ -198,6 +198,8 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
         roster, _ = await clients[0].get_roster()
         for client in clients:
             client.storage.apply_roster(roster)
+            if client.storage.is_listed and random.random() < options.skew:
+                max(client.storage.nodes.rank_endpoints(), key=lambda endpoint: endpoint.url).rank = 0.0
         for client in clients[1:]:  # A running trainer has the roster already.
             client.replace_replica_list(clients[0].replica_list)
         async with asyncio.TaskGroup() as group:

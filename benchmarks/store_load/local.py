@@ -114,8 +114,10 @@ def run_locally(options, run_generators, create_report):
                 stack.enter_context(start_node(site, directory / f"{stem}{index}.toml", group, options.replica_cores))
                 for index, site in enumerate(group_sites)
             ]
-            survivors[group] = dict(list(enumerate(processes))[kill_count:])
-            victims += zip(group_sites, processes[:kill_count], strict=False)
+            survivors[group] = dict(enumerate(processes))
+            first_indices = Run(directory).worst_storage_pair if group == "storage" else []
+            for index in list(dict.fromkeys([*first_indices, *survivors[group]]))[:kill_count]:
+                victims.append((group_sites[index], survivors[group].pop(index)))
         samples = []
 
         def observe_run(start_time):

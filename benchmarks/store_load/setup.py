@@ -1,5 +1,6 @@
 """The consortium and the payloads of a load run."""
 
+import itertools
 import json
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,12 +10,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from volary.codec.layout import Layout
+from volary.codec.slicing import get_slice_count
 from volary.codec.sparse import encode_update, get_max_entry_count
 from volary.configuration import ClientConfig, Credentials, save_config
 from volary.files import write_file_atomically
 from volary.fraud.model.network import FraudModel, design_model
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.identity.roster import derive_parameters, parse_url
+from volary.protocol.placement import assign_slices
 from volary.protocol.roster import Role
 from volary.storage.config import StorageConfig
 from volary.store.config import EtcdConfig, RetentionConfig, StoreConfig
@@ -37,6 +40,16 @@ NO_STORAGE = Storage((), 0)
 
 def get_trainer_id(index):
     return f"bank{index // TRAINERS_PER_BANK}/trainer{index % TRAINERS_PER_BANK}"
+
+
+def find_worst_pair(layout, node_ids):
+    """Return the indices of two storage nodes that share the most slices."""
+    masks = assign_slices(get_slice_count(layout), frozenset(node_ids), frozenset(node_ids))
+    return max(
+        itertools.combinations(range(len(node_ids)), 2),
+        key=lambda pair: (masks.get(node_ids[pair[0]], 0) & masks.get(node_ids[pair[1]], 0)).bit_count(),
+        default=(),
+    )
 
 
 def prepare_run(
@@ -91,13 +104,15 @@ def prepare_run(
             retention=RetentionConfig(update_versions=64 if is_audited else 1, delta_versions=32),
         )
         save_config(directory / f"replica{index}.toml", config)
+    layout = Layout.from_tensors(model.tensors)
     run = {
+        "worst_storage_pair": find_worst_pair(layout, [node.member_id for node in storage_nodes]),
         "urls": [replica.url for replica in replicas],
         "identity_count": identity_count,
         "is_audited": is_audited,
         "buffer_size": consortium.roster.parameters.buffer_size,
         "max_staleness": consortium.roster.parameters.max_staleness,
-        "tensor_shapes": Layout.from_tensors(model.tensors).tensor_shapes,
+        "tensor_shapes": layout.tensor_shapes,
         "credentials": {
             member_id: [str(files.authority_certificate), str(files.certificate), str(files.private_key)]
             for member_id, files in consortium.credentials.items()
