@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -115,7 +114,7 @@ async def test_rotation_spreads_calls_over_the_replicas_that_work():
     replicas.replace_urls(["a", "b", "c", "failed"], ["fallback"])
     next(endpoint for endpoint in replicas.rank_endpoints() if endpoint.url == "failed").record_failure()
     urls = [await replicas.call_any(get_url, 30, rotation=index) for index in range(6)]
-    assert Counter(urls) == {"a": 2, "b": 2, "c": 2}
+    assert urls == ["a", "b", "c"] * 2
 
 
 @pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)

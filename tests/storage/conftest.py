@@ -23,6 +23,7 @@ def tolerate_slow_nodes(monkeypatch):
 
     monkeypatch.setattr(StorageCalls, "call_node", call_without_stall_timeout)
     monkeypatch.setattr(scatter, "MIN_SLOW_SECONDS", 3600.0)
+    monkeypatch.setattr(scatter, "MIN_LATE_SECONDS", 3600.0)
     monkeypatch.setattr(disk, "MAX_WRITE_SECONDS", 3600.0)
     monkeypatch.setattr(submission, "REGISTRATION_RETRY_SECONDS", 15.0)
     monkeypatch.setattr(storage_nodes, "DEADLINE_SECONDS", 3600.0)

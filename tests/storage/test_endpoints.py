@@ -46,8 +46,19 @@ async def test_other_failures_do_and_only_an_outage_lasts(error, is_used):
     assert endpoints.is_used == is_used
 
 
-def record_head(endpoints, version=0, is_active=True):
-    endpoints.record_head(version, SimpleNamespace(is_storage_active=is_active, denied_storage_fingerprints=()))
+def record_head(endpoints, version=0, is_active=True, unreachable_ids=()):
+    hints = {"is_storage_active": is_active, "unreachable_storage_ids": unreachable_ids}
+    endpoints.record_head(version, SimpleNamespace(**hints, denied_storage_fingerprints=()))
+
+
+@pytest.mark.parametrize(("count", "moved_count"), [(1, 1), (2, 2), (3, 0)])
+def test_up_to_two_nodes_that_a_head_lists_as_unreachable_are_asked_last(count, moved_count):
+    endpoints = create_endpoints(5)
+    urls = [endpoint.url for endpoint in endpoints.nodes.rank_endpoints()]
+    record_head(endpoints, unreachable_ids=["unknown"])
+    record_head(endpoints, unreachable_ids=[f"bank/{int(url[-1]) - 1}" for url in urls[:count]])
+    new_urls = [endpoint.url for endpoint in endpoints.nodes.rank_endpoints(is_urgent=True)]
+    assert (new_urls[: 5 - moved_count], len(new_urls)) == (urls[moved_count:], 5)
 
 
 @pytest.mark.parametrize("cause", ["inactive nodes", "store outage", "none"])

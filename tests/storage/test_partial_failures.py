@@ -12,7 +12,7 @@ from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
 from volary.client import storage_nodes
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.storage import disk, submission
+from volary.storage import disk, scatter, submission
 from volary.store.shards.bundles import create_bundle
 
 pytestmark = pytest.mark.integration
@@ -100,3 +100,18 @@ async def test_a_slow_node_of_three_makes_a_gateway_refuse_new_uploads(tmp_path)
             gateway.scatter._suspend_node(cluster.get_node_id(0), 3600.0)
         assert cluster.is_on_replica(await cluster.submit_update(cluster.trainer_ids[0]))
         assert not any(len(node.log) for node in cluster.nodes.values())
+
+
+async def test_an_update_that_was_acknowledged_without_a_late_node_survives_two_failures(tmp_path, monkeypatch):
+    monkeypatch.setattr(scatter, "MIN_LATE_SECONDS", 0.0)
+    async with ShardedCluster(tmp_path, 5) as cluster:
+        is_released = asyncio.Event()
+        cluster.callback(is_released.set)
+        cluster.nodes[0].log.store_bundles = lambda _: is_released.wait()
+        update_id = await cluster.submit_update(cluster.trainer_ids[0])
+        assert cluster.count_copies(update_id) >= 3
+        assert not cluster.is_on_replica(update_id)
+        await cluster.stop_nodes(1, 2, wipe=True)
+        del cluster.nodes[0].log.store_bundles
+        is_released.set()
+        await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])

@@ -3,7 +3,7 @@ import random
 
 import pytest
 
-from volary.protocol.placement import assign_slices, list_slices, select_covered
+from volary.protocol.placement import assign_local_replacements, assign_slices, list_slices, select_covered
 from volary.store.shards.holdings import Holdings
 
 
@@ -26,6 +26,21 @@ def test_any_two_failures_move_only_their_own_copies_and_keep_the_balance(slice_
         assert select_covered(required.values(), min(2, copy_count)) == 2**slice_count - 1
         mean_count = slice_count * copy_count / len(available_ids)
         assert max(mask.bit_count() for mask in masks.values()) < mean_count + (2 if failed_ids else 1)
+
+
+@pytest.mark.parametrize(("slice_count", "node_count"), list(itertools.product((1, 4, 32), (5, 8, 14))))
+def test_local_replacements_leave_three_copies_of_which_the_step_finds_two(slice_count, node_count):
+    node_ids = create_nodes(node_count)
+    for local_id, *failed_ids in itertools.islice(itertools.permutations(sorted(node_ids), 3), 200):
+        available_ids = node_ids.difference(failed_ids)
+        masks = assign_local_replacements(slice_count, node_ids, available_ids, local_id)
+        required, usual = (assign_slices(slice_count, node_ids, available_ids, count) for count in (2, 3))
+        assert masks.keys() <= available_ids
+        assert all(sum(mask >> index & 1 for mask in masks.values()) == 3 for index in range(slice_count))
+        assert all(not mask & ~masks[node_id] for node_id, mask in required.items())
+        optional_masks = (mask & ~required.get(node_id, 0) for node_id, mask in masks.items() if node_id != local_id)
+        assert all(not mask & ~required.get(local_id, 0) for mask in optional_masks)
+        assert assign_local_replacements(slice_count, node_ids, available_ids, failed_ids[0]) == usual
 
 
 def test_coverage_equals_a_count_per_slice():

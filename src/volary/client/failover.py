@@ -136,7 +136,7 @@ class ReplicaSet:
         timeout: float,
         get_progress: Callable[[], int] = int,
         is_urgent: bool = False,
-        rotation: int = 0,
+        rotation: int | None = None,
         send_padding: Callable[[str, int], Awaitable[None]] | None = None,
     ) -> T:
         """Return the first result of `attempt(url, stall_timeout)`.
@@ -144,7 +144,8 @@ class ReplicaSet:
         Raises a final refusal once two replicas give it, any other error once half of them do, and UnavailableError
         once every replica was tried and `get_progress()` has not risen for `timeout` seconds.
         With `is_urgent`, a failed replica goes last until another call has found that it works again.
-        Calls with consecutive values of `rotation` start at different replicas among the equally good ones.
+        Calls with consecutive values of `rotation` start at different replicas among the equally good ones,
+        and all clients with one value at the same.
         A call that uploads through a proxy needs `send_padding`, as in `RaceRules`.
         """
         backoff, progress = Backoff(timeout), get_progress()
@@ -344,13 +345,16 @@ class ReplicaSet:
         )
 
 
-def _rotate_best_endpoints(endpoints: list[Endpoint], rotation: int) -> list[Endpoint]:
+def _rotate_best_endpoints(endpoints: list[Endpoint], rotation: int | None) -> list[Endpoint]:
+    if rotation is None:
+        return endpoints
     now = time.monotonic()
     # A fallback URL has a rank of 1 or more.
     tiers = [(endpoint.get_sort_key(now, is_urgent=False)[:-1], endpoint.rank >= 1) for endpoint in endpoints]
     best_count = sum(tier == tiers[0] for tier in tiers)
     offset = rotation % max(1, best_count)
-    return endpoints[offset:best_count] + endpoints[:offset] + endpoints[best_count:]
+    best_endpoints = sorted(endpoints[:best_count], key=lambda endpoint: endpoint.url)
+    return best_endpoints[offset:] + best_endpoints[:offset] + endpoints[best_count:]
 
 
 def _group_equal_errors(errors: Iterable[VolaryError]) -> list[list[VolaryError]]:

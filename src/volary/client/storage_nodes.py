@@ -42,6 +42,8 @@ _MIN_BYPASS_SECONDS = 20.0
 _MAX_BYPASS_SECONDS = 60.0
 _MAX_BLOCKED_BYPASS_SECONDS = 1800.0
 """Applies until any node has answered. A bank's firewall may block the storage nodes for good."""
+_AVOIDANCE_SECONDS = 60.0
+"""A node that a head has listed as unreachable is asked last for half to all of this."""
 _SAVE_SECONDS = 3.0
 """An admitted upload is usually saved within this time, also under overload."""
 
@@ -118,6 +120,11 @@ class StorageEndpoints:
         if response.denied_storage_fingerprints != self._denied_fingerprints:
             self._denied_fingerprints = response.denied_storage_fingerprints
             self._select_nodes()
+        if 0 < len(response.unreachable_storage_ids) < COPY_COUNT:  # With more, the replica is the likelier cause.
+            urls = {self._members[key].url for key in response.unreachable_storage_ids if key in self._members}
+            for endpoint in self.nodes.rank_endpoints():
+                if endpoint.url in urls:
+                    endpoint.slowness_end = max(endpoint.slowness_end, now + add_jitter(_AVOIDANCE_SECONDS))
 
     def _select_nodes(self) -> None:
         nodes = remove_fingerprints(self._members, self._denied_fingerprints).values()

@@ -417,7 +417,7 @@ class StoreClient:
                 if (data := await self.storage.call_any(storage_attempt, self.timeout, buffers.get_size)) is not None:
                     return data
             # Payloads arrive faster than one replica's `download_bytes_per_second`, so every replica serves a share.
-            rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
+            rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else None
             return await self.replicas.call_any(attempt, self.timeout, buffers.get_size, rotation=rotation)
         finally:
             buffers.save_longest()

@@ -170,6 +170,8 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """Those of all polls that share the certificate of `head`."""
     is_storage_active: bool = True
     """False if this replica finds too few storage nodes ready, so that a client should not wait for them."""
+    unreachable_storage_ids: tuple[str, ...] = ()
+    """Storage nodes that this replica cannot reach. A client asks them last."""
     denied_storage_fingerprints: tuple[Hash, ...] = ()
     """Certificates of storage nodes in the roster that a lost roster has revoked."""
     submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0

@@ -63,6 +63,25 @@ def assign_slices(
     return {node_id: mask for node_id, mask in masks.items() if mask}
 
 
+@functools.lru_cache(256)
+def assign_local_replacements(
+    slice_count: int, node_ids: frozenset[str], available_ids: frozenset[str], local_id: str
+) -> Mapping[str, int]:
+    """Like `assign_slices`, but a missing third copy goes to `local_id` unless that holds the slice already.
+
+    The node that has received an upload stores those copies without using any link. No step computes on them.
+    """
+    complete_masks = assign_slices(slice_count, node_ids, available_ids)
+    if local_id not in available_ids:
+        return complete_masks
+    masks = dict(assign_slices(slice_count, node_ids, available_ids, AGREEMENT_COUNT))
+    scarce_mask = create_mask(range(slice_count)) & ~select_covered(masks.values(), COPY_COUNT)
+    remote_mask = scarce_mask & masks.get(local_id, 0)
+    masks[local_id] = masks.get(local_id, 0) | scarce_mask
+    masks |= {node_id: masks.get(node_id, 0) | mask & remote_mask for node_id, mask in complete_masks.items()}
+    return {node_id: mask for node_id, mask in masks.items() if mask}
+
+
 def _add_copies(slice_count: int, masks: dict[str, int], copy_count: int) -> None:
     def get_cost(node_id: str) -> tuple[int, int]:
         return masks[node_id].bit_count(), sum((masks[node_id] & mask).bit_count() ** 2 for mask in holder_masks)

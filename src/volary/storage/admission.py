@@ -64,6 +64,11 @@ class UploadPacer:
     def bytes_per_second(self) -> float:
         return self._base_rate * math.exp(_PROPORTIONAL_GAIN * self._error)
 
+    @property
+    def is_congested(self) -> bool:
+        """Whether the next upload would have to wait."""
+        return self._next_time > self._get_time()
+
     async def wait_for_admission(self, size: int, waited_seconds: float = 0.0) -> None:
         """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests.
 

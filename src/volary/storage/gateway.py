@@ -63,7 +63,7 @@ class Gateway:
         self.record_health(settings.health, frozenset())
         context, urls = create_client_context(config.credentials), {follower.member_id: settings.local_url}
         self.calls = StorageCalls(layout, follower.membership, context, client.verifier, urls)
-        self.scatter = Scatter(layout, follower.membership, self.calls)
+        self.scatter = Scatter(layout, follower.membership, self.calls, follower.member_id)
         pacer = UploadPacer(config.link_bytes_per_second * _INITIAL_UPLOAD_SHARE)
         self.submissions = StorageSubmissions(layout, client, self.scatter, pacer)
         self.cache = BlobCache(client)

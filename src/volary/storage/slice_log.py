@@ -45,7 +45,7 @@ _KEY = struct.Struct("<32sI")
 _CHECKSUM = struct.Struct("<I")
 """Of the signature, which no hash covers. It follows the key, and precedes the encoded bundle."""
 _MAX_APPEND_BYTES = 8 * 2**20
-_WRITE_INTERVAL = 0.02
+_WRITE_INTERVAL = 0.03
 """Each write costs a thread switch, an fsync and a message to every replica, however little it holds."""
 _SCRUB_BATCH_SIZE = 16
 

@@ -5,6 +5,7 @@ copies from the holders themselves.
 """
 
 import asyncio
+import functools
 import itertools
 import math
 import time
@@ -35,7 +36,13 @@ REGISTRATION_RETRY_SECONDS = 3.0
 _UPLOAD_HOLD_SECONDS = 1.5
 """Below a trainer's stall timeout, after which it would upload again elsewhere."""
 _REGISTRATION_CONCURRENCY = 8
-_REGISTRATION_STAGGER_SECONDS = 0.02
+_REGISTRATION_STAGGER_SECONDS = 0.03
+_TIME_SLOT_SECONDS = 0.2
+
+
+def _get_time_slot() -> int:
+    """All nodes use one replica at a time, whose etcd writes and rounds of signatures then cover all their updates."""
+    return int(time.time() / _TIME_SLOT_SECONDS)
 
 
 def _read_result(result: RegistrationResult) -> Signed | None:
@@ -84,21 +91,25 @@ class StorageSubmissions:
         self._scatter = scatter
         self._saves: dict[str, tuple[str, asyncio.Task[Signed]]] = {}
         """By trainer: the ID of the update that is being saved, and its task."""
-        self._batch_indices = itertools.count()
-        self._queues = {
-            is_stored: Batcher(
-                self._send_batch,
-                concurrency=_REGISTRATION_CONCURRENCY,
-                max_batch_size=MAX_BATCH_SIZE,
-                stagger_seconds=_REGISTRATION_STAGGER_SECONDS,
-            )
-            for is_stored in (False, True)
-        }
+        self._scatters: set[asyncio.Task[None]] = set()
+        self._admission_queue = self._create_queue(_get_time_slot)
         """An admission does not wait behind registrations, which wait for etcd and for signatures."""
+        self._registration_queue = self._create_queue(_get_time_slot)
+        self._retry_queue = self._create_queue(itertools.count().__next__)
+        """By time, every retry could go to the same replica."""
+
+    def _create_queue(self, get_rotation: Callable[[], int]) -> Batcher[Registration, RegistrationResult]:
+        return Batcher(
+            lambda registrations: self._client.register_updates(registrations, get_rotation()),
+            concurrency=_REGISTRATION_CONCURRENCY,
+            max_batch_size=MAX_BATCH_SIZE,
+            stagger_seconds=_REGISTRATION_STAGGER_SECONDS,
+        )
 
     async def close(self) -> None:
         await cancel_tasks(task for _, task in self._saves.values())
-        for queue in self._queues.values():
+        await cancel_tasks(self._scatters)
+        for queue in (self._admission_queue, self._registration_queue, self._retry_queue):
             await queue.close()
 
     async def submit_update(
@@ -144,7 +155,7 @@ class StorageSubmissions:
             return None
         is_admitted = False
         try:
-            acknowledgement = _read_result(await self._queues[False].enqueue(admission))
+            acknowledgement = _read_result(await self._admission_queue.enqueue(admission))
             if is_admitted := acknowledgement is None:
                 self._admissions[trainer] = update_id, deadline
             return acknowledgement
@@ -196,10 +207,11 @@ class StorageSubmissions:
     async def _register_copies(self, registration: Registration, stored_masks: dict[str, int]) -> Signed | None:
         """Return None after removing from `stored_masks` the nodes that have not reported their slices in time."""
         reported_masks: dict[str, int] | None = None
+        queues = itertools.chain([self._registration_queue], itertools.repeat(self._retry_queue))
 
         async def register_update() -> Signed:
             nonlocal reported_masks
-            result = await self._queues[True].enqueue(registration)
+            result = await next(queues).enqueue(registration)
             if result.reported_masks is not None:
                 earlier = reported_masks or {}
                 reported_masks = {key: earlier.get(key, 0) | result.reported_masks.get(key, 0) for key in stored_masks}
@@ -219,10 +231,23 @@ class StorageSubmissions:
         return None
 
     async def _scatter_bundle(self, bundle: Bundle, size: int, stored_masks: dict[str, int]) -> None:
+        """Return once every slice has its copies. Writes to late nodes continue, and still slow the admissions."""
+        durable: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+        async def scatter_bundle() -> None:
+            on_durable = functools.partial(durable.set_result, None)
+            seconds = await self._scatter.store_bundle(bundle, stored_masks, on_durable, self.pacer.is_congested)
+            self.pacer.record_scatter(seconds, size)
+
+        self._scatters.add(task := asyncio.create_task(scatter_bundle()))
+        task.add_done_callback(self._scatters.discard)
         self.pacer.scattering_bytes += size
         try:
-            self.pacer.record_scatter(await self._scatter.store_bundle(bundle, stored_masks), size)
+            await asyncio.wait([durable, task], return_when=asyncio.FIRST_COMPLETED)
+            if not durable.done():
+                task.result()
         except asyncio.CancelledError:
+            task.cancel()
             self.pacer.record_scatter(SAVE_TIMEOUT_SECONDS, 0)
             raise
         finally:
@@ -241,6 +266,3 @@ class StorageSubmissions:
         if not header.slice_root or compute_slice_root(bundle.piece_hashes) != header.slice_root:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have slice_root {header.slice_root!r}")
         return bundle
-
-    async def _send_batch(self, registrations: list[Registration]) -> list[RegistrationResult]:
-        return await self._client.register_updates(registrations, next(self._batch_indices))

@@ -94,6 +94,7 @@ class HeadApi:
             signed_outcome=signed_outcome,
             nonces=nonces,
             is_storage_active=self.storage.is_active,
+            unreachable_storage_ids=tuple(self.storage.inventories.select_nodes("unreachable")),
             denied_storage_fingerprints=self.storage.denied_fingerprints,
             submit_interval_seconds=round(self.pacer.interval_seconds, 2),
         )
