@@ -21,6 +21,7 @@ Eight evaluations, 12 versions apart, through the real reporter on one core of a
 - An undo log saves a cache line before its first change. Above a quarter of the model it becomes a copy, which a reference then writes to a temporary file. Dense deltas therefore cost what they did, less the fsync.
 - A reference's files in the history are fsynced in the background before its name is written, and retention keeps them.
 - Without a history, a best version is saved once it has stayed the best for two reports, and at a clean exit. After a crash, a newer one is downloaded if the store asks for it.
+- All trainers scored, reported and saved at the same moment. In a large roster each now waits a random time, which costs an alarm up to 5 s.
 
 **Not built:** mapping the files into memory. A truncated or unreadable file would then end the process with SIGBUS instead of dropping the version.
 

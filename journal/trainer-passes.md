@@ -30,4 +30,5 @@ The payloads and the parameters have the same bytes in all rows of the table, wh
 ## The test bed's own work
 
 Its trainers still hash all parameters after each submit, with the same hash, but no longer hold the model's lock meanwhile.
-Its attackers spent a fifth of their CPU time in `nan_to_num`, which now runs only if a value is not finite. They therefore join more buffers.
+Its attackers spent a fifth of their CPU time in `nan_to_num`, which now runs only if a value is not finite. `sign_flip` maps each entry by itself, so it now also receives the sparse update, with the same payloads.
+Its encoding took 2 s at full size, which would have kept it out of most buffers of 1.2 s. The exact load after its outcome is sparse too, as it is for any `flush()`.

@@ -1,5 +1,6 @@
 """With a model history, an evaluation writes no copy of the model but its reference, and still has its pair."""
 
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -104,3 +105,18 @@ def test_truncated_history_leads_to_a_download(bank):
     bank.reporter.copy_version(402, np.array(GOOD, np.float32))
     assert not bank.reporter.score_due_version(LAYOUT)
     assert bank.reporter.find_missing_version() == 400 and bank.evaluate_version(403, GOOD, 400)
+
+
+def test_large_roster_delays_the_scoring_once_and_saves_later(tmp_path, monkeypatch):
+    bank, now = Bank(tmp_path / "bank", 0), time.monotonic()
+    model = LocalModel(SimpleNamespace(tensor_shapes=LAYOUT.tensor_shapes), np.array(GOOD, np.float32))
+    monkeypatch.setattr(evaluation, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(evaluation.SYSTEM_RANDOM, "uniform", lambda _, end: end)
+    bank.reporter.holdout = bank.holdout
+    for version in (400, 401):
+        bank.reporter.retain_version(version, model, is_due=True, is_rollback=False, member_count=5000)
+        assert not bank.reporter.score_due_version(LAYOUT)
+        now += 3
+    assert bank.reporter.score_due_version(LAYOUT) and not (bank.directory / "references.1").exists()
+    bank.reporter.save_references(LAYOUT)
+    assert (bank.directory / "references.1" / "401").read_bytes() == model.values.tobytes()

@@ -13,6 +13,8 @@ from volary.client.download import NO_LOOKAHEAD, LocalModel, Position, ScaledDel
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_delta
 from volary.protocol.errors import InputError
+from volary.testbed.attacks import Attacker, load_attack
+from volary.testbed.cluster.attacker_process import AttackingTrainer
 from volary.testbed.models import ModelSettings, create_model
 from volary.testbed.synthetic.clusters import ClusterGenerator
 from volary.trainer import accumulator
@@ -204,3 +206,20 @@ def test_fused_rebase_equals_the_separate_passes(value):
         tensors["table"][9, 3] = 0
         results.append(work.extract_residual() * (np.arange(LAYOUT.size) != 6 + 9 * WIDTH + 3))
     np.testing.assert_array_equal(results[:4], results[4:])
+
+
+def test_entrywise_attack_has_the_same_payloads():
+    attacker, results = AttackingTrainer.__new__(AttackingTrainer), []
+    attacker._attacker, attacker._get_progress = (
+        Attacker(load_attack("sign_flip"), LAYOUT.tensor_shapes, 0, 1, 0),
+        float,
+    )
+    for is_sparse in (False, attacker.accepts_sparse_drafts):
+        rng, flat = np.random.default_rng(0), np.zeros(LAYOUT.size, np.float32)
+        trainer, connection = start_trainer(ArrayParameters(LAYOUT.split(flat)), LAYOUT, flat + 1)
+        trainer._encoder, trainer._accepts_sparse_drafts = mock.Mock(wraps=attacker.encode_draft), is_sparse
+        for row_count in (30, 1500, 30):
+            flat += create_change(rng, row_count)
+            trainer.submit()
+        results.append(connection.updates)
+    assert trainer._encoder.call_args.args[0].indices is not None and results[0] == results[1]

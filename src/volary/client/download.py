@@ -6,7 +6,7 @@ import math
 import threading
 import weakref
 from collections import Counter, deque
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
@@ -167,8 +167,10 @@ class Route:
 class _ChainSegment:
     """The manifests that end at a signed head, extended backwards on demand. Each is verified by its child."""
 
-    def __init__(self, client: StoreClient, head: VerifiedHead) -> None:
+    def __init__(self, client: StoreClient, head: VerifiedHead, known: Mapping[str, Manifest] | None = None) -> None:
+        """`known` has manifests by their hashes."""
         self._client = client
+        self._known = known or {}
         self._epoch = head.head.epoch
         self._first_version = head.head.version
         self._entries = [(Position(self._epoch, head.head.version, head.head.hash), head.manifest)]
@@ -198,6 +200,11 @@ class _ChainSegment:
             raise
 
     async def _extend_entries(self, first: int) -> None:
+        while first < self._first_version and (name := self._entries[0][1].parent or "") in self._known:
+            if (parent := self._known[name]).version != self._first_version - 1:
+                break
+            self._entries.insert(0, (Position(self._epoch, parent.version, name), parent))
+            self._first_version = parent.version
         if first < self._first_version:
             try:
                 encoded = await self._client.get_manifests(first, self._first_version - 1, self._entries[0][1])
@@ -242,12 +249,13 @@ async def plan_route(
     head: VerifiedHead,
     version: int,
     fetch_cached_chunk: FetchCachedChunk | None = None,
+    known_manifests: Mapping[str, Manifest] | None = None,
 ) -> Route:
     """Return the cheapest route to `version`: deltas alone, or the missing chunks of a snapshot and later deltas.
 
     The chunks of a snapshot that another trainer of the bank is downloading count as free.
     """
-    chain, routes = _ChainSegment(client, head), []
+    chain, routes = _ChainSegment(client, head, known_manifests), []
     lost_versions = subtract_ranges(head.response.lost_versions, [(version, version)])
     position, oldest_version = model.position, head.response.oldest_version
     if position is not None and oldest_version <= position.version < version:

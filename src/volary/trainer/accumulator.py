@@ -19,8 +19,15 @@ from numpy.typing import NDArray
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec import _native
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.selection import STATE_ENTRY_SHARE
-from volary.codec.sparse import DEFAULT_DENSITY, apply_delta, count_entries, encode_with_feedback, get_max_entry_count
+from volary.codec.selection import STATE_ENTRY_SHARE, Selection
+from volary.codec.sparse import (
+    DEFAULT_DENSITY,
+    apply_delta,
+    count_entries,
+    encode_entries_with_feedback,
+    encode_with_feedback,
+    get_max_entry_count,
+)
 from volary.protocol.errors import InputError
 from volary.trainer.decoded_deltas import split_delta
 from volary.trainer.parameters import ParameterAdapter
@@ -58,6 +65,8 @@ class UpdateDraft:
     head_version: int
     max_staleness: int
     density: float = DEFAULT_DENSITY
+    indices: NDArray[np.uint32] | None = None
+    """If set, `values` has only the entries at these flat indices. Only an encoder that asks for that receives it."""
 
 
 Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
@@ -65,6 +74,9 @@ Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
 
 
 def encode_draft(draft: UpdateDraft) -> tuple[bytes, int]:
+    if draft.indices is not None:
+        entries = Selection(draft.indices, draft.values)
+        return encode_entries_with_feedback(draft.layout, entries, draft.density), draft.base_version
     layout, entry_limit = draft.layout, get_max_entry_count(draft.layout, draft.density)
     if entry_limit < layout.size:
         state_limit = entry_limit if layout.is_state.all() else int(STATE_ENTRY_SHARE * entry_limit)
@@ -147,7 +159,10 @@ class WorkAccumulator:
 
         `deltas` lead from the last load or rebase to `model`.
         """
-        if self._base is not None or self._state.names or not self.is_loaded or not self._has_trained_work():
+        return self._scan_work(model, deltas) if self._has_trained_work() else None
+
+    def _scan_work(self, model: FloatArray, deltas: Sequence[bytes] | None) -> SparseWork | None:
+        if self._base is not None or self._state.names or not self.is_loaded or self._parameters.has_filter:
             return None
         self._parameters.check_layout(self._layout)
         if deltas is None:
@@ -171,9 +186,9 @@ class WorkAccumulator:
             current, indices = self._parameters.read_tensor(name), tensor.indices.astype(np.intp)
             del self._is_subtracted[name]
             current.reshape(-1)[indices] = tensor.model_values
-            self._parameters.write_tensor(name, current)
             self._tensors[name].reshape(-1)[indices] = tensor.work * np.float32(decay) - tensor.model_values
             self._is_subtracted[name] = True
+            self._parameters.write_tensor(name, current)
             self._rows.record_load(name, tensor.indices[tensor.work != 0])
         self._untrained_hashes = {name: work.tensors[name].model_checksum for name in self._names_by_size}
         self.lookahead, self.is_loaded = NO_LOOKAHEAD, True
@@ -200,11 +215,16 @@ class WorkAccumulator:
         self.has_work_in_residual = False
         self._load_model(model, decay, was_loaded)
 
-    def load_model(self, model: FloatArray, lookahead: ScaledDelta = NO_LOOKAHEAD) -> None:
+    def load_model(
+        self, model: FloatArray, lookahead: ScaledDelta = NO_LOOKAHEAD, deltas: Sequence[bytes] | None = None
+    ) -> None:
         """Move the work in the parameters to the residual, and load `model` plus `lookahead` into them."""
         self.has_work_in_residual |= self._has_trained_work()
-        self._add_parameters()
-        self._load_model(model, 1.0)
+        if work := self._scan_work(model, deltas):
+            self.load_sparse_model(work, 1.0)
+        else:
+            self._add_parameters()
+            self._load_model(model, 1.0)
         if lookahead is not NO_LOOKAHEAD:
             self.rebase_work(model, (), lookahead)
 

@@ -5,11 +5,11 @@ import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from typing import NamedTuple, Protocol
 
 from volary.client.download import NO_LOOKAHEAD, Position, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import encode_entries_with_feedback
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.messages import Outcome
 from volary.protocol.monitoring import DiscardReason
@@ -78,6 +78,7 @@ class BaseTrainer:
     def __init__(self, parameters: ParameterAdapter, encoder: Encoder | None) -> None:
         self._parameters = parameters
         self._encoder = encoder
+        self._accepts_sparse_drafts = encoder is None
         self._state = WorkState()
         self._open_connection: Connection | None = None
         self._jump_check: JumpCheck | None = None
@@ -272,7 +273,7 @@ class BaseTrainer:
                 version, lookahead = model.position.version, get_lookahead()
                 with self._write_parameters():
                     if is_exact or not accumulator.rebase_work(model.values, model.recent_deltas, lookahead):
-                        accumulator.load_model(model.values, lookahead)
+                        accumulator.load_model(model.values, lookahead, model.recent_deltas)
                     self._record_version(version)
             if self._jump_check is not None:
                 self._jump_check.check_repeats()
@@ -340,24 +341,24 @@ class BaseTrainer:
 
     def _submit_work(self, status: StoreStatus, rebased_version: int) -> str:
         """Call it with the model's lock. After an exception the work is either in the outbox or still unsent."""
-        model, base_version = self._model, self._state.oldest_version
+        model, limits = self._model, (self._state.oldest_version, status.head_version, status.max_staleness)
         self._state = self._state.record_update(status)
         version = model.position.version if model.position else -1
         values_to_load = model.values if version >= rebased_version else None
         with self._write_parameters():
-            may_be_sparse = values_to_load is not None and self._encoder is None and not self._parameters.has_filter
+            draft = UpdateDraft(model.layout, model.values[:0], model.values, *limits, status.density)
+            may_be_sparse = values_to_load is not None and self._accepts_sparse_drafts
             if may_be_sparse and (work := self._accumulator.find_sparse_work(model.values, model.recent_deltas)):
-                update_id = self._submit_sparse_work(work, status, base_version, rebased_version)
+                update_id = self._submit_sparse_work(work, draft, rebased_version)
             else:
-                update_id = self._submit_dense_work(values_to_load, status, base_version, rebased_version)
+                update_id = self._submit_dense_work(values_to_load, draft, rebased_version)
             if values_to_load is not None:
                 self._record_version(version)
         return update_id
 
-    def _submit_sparse_work(
-        self, work: SparseWork, status: StoreStatus, base_version: int, rebased_version: int
-    ) -> str:
-        payload = encode_entries_with_feedback(self._model.layout, work.entries, status.density)
+    def _submit_sparse_work(self, work: SparseWork, draft: UpdateDraft, rebased_version: int) -> str:
+        draft = replace(draft, values=work.entries.values, indices=work.entries.indices)
+        payload, base_version = (self._encoder or encode_draft)(draft)
         try:
             update_id = self._connection.queue_update(base_version, rebased_version, payload)
         except BaseException:
@@ -368,14 +369,10 @@ class BaseTrainer:
         self._accumulator.load_sparse_model(work, RESIDUAL_DECAY)
         return update_id
 
-    def _submit_dense_work(
-        self, values_to_load: FloatArray | None, status: StoreStatus, base_version: int, rebased_version: int
-    ) -> str:
-        model, limits = self._model, (base_version, status.head_version, status.max_staleness)
+    def _submit_dense_work(self, values_to_load: FloatArray | None, draft: UpdateDraft, rebased_version: int) -> str:
         with self._accumulator.collect_work(values_to_load, RESIDUAL_DECAY) as values:
             self._filter_update(values)
-            draft = UpdateDraft(model.layout, values, model.values, *limits, status.density)
-            payload, base_version = (self._encoder or encode_draft)(draft)
+            payload, base_version = (self._encoder or encode_draft)(replace(draft, values=values))
             try:
                 update_id = self._connection.queue_update(base_version, rebased_version, payload)
             except BaseException:

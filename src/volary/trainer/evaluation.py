@@ -36,6 +36,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
 from volary.protocol.version_ranges import VersionRanges
+from volary.retry import SYSTEM_RANDOM
 from volary.trainer import model_history
 from volary.trainer.config import TrainerConfig
 from volary.trainer.health import TrainerHealth
@@ -58,6 +59,11 @@ MAX_SCORING_SECONDS = 5.0
 An unfinished evaluation then pauses for at least as long, since a loop may need many calls before it submits.
 """
 
+_REPORTS_PER_SECOND = 200
+_MAX_SPREAD_SECONDS = 5.0
+"""The trainers of a large roster score a version after random delays, so the commits and the reports stay steady."""
+_SAVE_SPREAD_FACTOR = 4
+"""Trainers that share a disk save their versions over this many times as long."""
 _SEAL_TIME_COUNT = 64
 _DURATION_COUNT = 4
 _LOGGED_FALL_COUNT = 100
@@ -101,7 +107,10 @@ class HoldoutReporter:
         self._due_models: deque[ModelVersion] = deque(maxlen=1)
         self._restored_models: deque[ModelVersion] = deque(maxlen=1)
         self._downloaded_models: deque[ModelVersion] = deque(maxlen=1)
-        self._unsaved_references: list[ModelVersion] = []
+        self._unsaved_references: deque[list[ModelVersion]] = deque(maxlen=1)
+        self._has_stable_best = False
+        """While the model improves, each best version is replaced at the next report, so saving it is futile."""
+        self._spread_seconds = self._due_time = 0.0
         self._reference_lock = threading.Lock()
         self._best_files: ReferenceFiles | None = None
         self._saved_best_version: int | None = None
@@ -144,10 +153,15 @@ class HoldoutReporter:
             return min(durations, default=0.0)
         return min(sum(durations[:2]), sum(durations[2:])) / 2
 
-    def retain_version(self, version: int, model: LocalModel, is_due: bool, is_rollback: bool) -> None:
-        """`model` is at `version`, and does not change during the call."""
+    def retain_version(
+        self, version: int, model: LocalModel, is_due: bool, is_rollback: bool, member_count: int = 0
+    ) -> None:
+        """`model` is at `version`, and does not change during the call. `member_count` is that of the roster."""
         if self.holdout is None:
             return
+        self._spread_seconds = min(_MAX_SPREAD_SECONDS, member_count // _REPORTS_PER_SECOND)
+        if not self._due_models:  # A delay must not start again with each due version.
+            self._due_time = time.monotonic() + SYSTEM_RANDOM.uniform(0, self._spread_seconds)
         if is_due and not is_rollback and not self._has_private_changes and self._is_in_history(version):
             values = HistoryValues(self._history, model.layout, version, model.create_undo_log())
             self._due_models.append(ModelVersion(version, values))
@@ -187,7 +201,7 @@ class HoldoutReporter:
             if time.monotonic() < self._resume_time:
                 return False
             (holdout, model), self._unfinished = self._unfinished, None
-        elif self.holdout is not None:
+        elif self.holdout is not None and not (self._spread_seconds and time.monotonic() < self._due_time):
             try:
                 holdout, model, self._scoring_seconds = self.holdout, self._due_models.pop(), 0.0
             except IndexError:
@@ -249,38 +263,22 @@ class HoldoutReporter:
             if isinstance(item.values, HistoryValues) and item.values.undo_log and item.version not in kept_versions:
                 item.values.undo_log.close()
         if kept_versions - {item.version for item in previous_references}:
-            self._unsaved_references = evaluator.references
-            if not all(isinstance(reference.values, HistoryValues) for reference in evaluator.references):
-                self._replace_temporary_files(evaluator, layout)
+            self._unsaved_references.append(evaluator.references)
+            if not (self._spread_seconds or isinstance(model.values, HistoryValues)):
+                self.save_references(layout)
         self._reports.append(report)
         self._finish_time = time.monotonic()
         self._durations.append(self._scoring_seconds + self._finish_time - start_time)
         self._budget.set_capacity(max(self._durations))
         return True
 
-    def _replace_temporary_files(self, evaluator: Evaluator, layout: Layout) -> None:
-        if self.save_references(layout):
-            with contextlib.suppress(OSError):
-                saved = {item.version: item for item in self._create_reference_files(layout).open_references()}
-                evaluator.references = [
-                    item if isinstance(item.values, HistoryValues) else saved.get(item.version, item)
-                    for item in evaluator.references
-                ]
-
-    def save_references(self, layout: Layout) -> bool:
-        """Return whether new references were saved. Any thread may call it."""
-        with self._reference_lock:
-            if not (references := self._unsaved_references):
-                return False
+    def save_references(self, layout: Layout) -> None:
+        """Any thread may call it."""
+        with self._reference_lock, contextlib.suppress(IndexError):
             try:
-                self._create_reference_files(layout).save_references(references)
+                self._create_reference_files(layout).save_references(self._unsaved_references.pop())
             except (OSError, IntegrityError) as error:
                 logger.warning("cannot save the reference version of the trigger probe: %s", error)
-                return False
-            finally:
-                if self._unsaved_references is references:
-                    self._unsaved_references = []
-            return True
 
     def list_pinned_versions(self, layout: Layout) -> list[int]:
         """Return the references that the model history must keep."""
@@ -294,7 +292,8 @@ class HoldoutReporter:
         """A report that cannot be delivered is dropped: the next one replaces it."""
         self._signer = Signer(self._config.credentials)  # The files may be replaced for the next start.
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._send_queued_reports(shared, layout))
+            group.create_task(self._send_queued_reports(shared))
+            group.create_task(self._save_versions(shared, layout))
             group.create_task(self._download_best_versions(shared, relay))
             while True:
                 await shared.wait_until(self._list_copied_references)
@@ -309,27 +308,28 @@ class HoldoutReporter:
         for values in self._list_copied_references():
             values.move_copy_to_file(self._config.state_directory)
 
-    async def _send_queued_reports(self, shared: SharedState, layout: Layout) -> None:
+    async def _send_queued_reports(self, shared: SharedState) -> None:
         while True:
             await shared.wait_until(lambda: self._reports)
             report, previous_receipt = self._reports.popleft(), self._receipt
-            if self._unsaved_references:
-                await asyncio.to_thread(self.save_references, layout)
             try:
                 self._receipt = await self.send_report(shared, report)
             except (RefusalError, UnavailableError) as error:
                 logger.warning("the holdout report on version %d was not delivered: %s", report.version, error)
             self.check_local_fall(report)
+            self._has_stable_best = len({item and item.best_version for item in (previous_receipt, self._receipt)}) == 1
             shared.notify_change()
-            has_best_stayed = len({item and item.best_version for item in (previous_receipt, self._receipt)}) == 1
-            await asyncio.to_thread(self._save_results, report, has_best_stayed)
+            await asyncio.to_thread(self._publish_status, report)
+            await asyncio.to_thread(self.save_peak)
 
-    def _save_results(self, report: EvaluationReport, has_best_stayed: bool) -> None:
-        """While the model improves, each best version is replaced at the next report, so saving it would be futile."""
-        self._publish_status(report)
-        if has_best_stayed:
-            self.save_best_version()
-        self.save_peak()
+    async def _save_versions(self, shared: SharedState, layout: Layout) -> None:
+        while True:
+            await shared.wait_until(lambda: self._unsaved_references or self._has_stable_best)
+            await asyncio.sleep(SYSTEM_RANDOM.uniform(0, _SAVE_SPREAD_FACTOR * self._spread_seconds))
+            await asyncio.to_thread(self.save_references, layout)
+            if self._has_stable_best:
+                self._has_stable_best = False
+                await asyncio.to_thread(self.save_best_version)
 
     async def _download_best_versions(self, shared: SharedState, relay: Relay | None) -> None:
         """Each receipt allows one attempt. Reports continue meanwhile."""

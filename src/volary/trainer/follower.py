@@ -47,6 +47,7 @@ _MAX_POLL_INTERVAL_SECONDS = 10.0
 _MIN_HISTORY_SECONDS = 40.0
 """A model that downloads faster at `downlink_bytes_per_second` needs no history."""
 _HISTORY_PIN_COUNT = 2
+_CACHED_MANIFEST_COUNT = 32
 _SMALL_BUFFER_SIZE = 128
 _SHORT_POLL_SECONDS = 2.0
 """Notices a paused replica sooner. Used where the next commit may depend on this one trainer: while the store may
@@ -85,6 +86,7 @@ async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
             change_time = time.monotonic()
             await shared.save_record()
             shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
+            follower.record_manifest(head)
         shared.head = head
         shared.notify_change()
         with contextlib.suppress(TimeoutError):
@@ -161,6 +163,9 @@ class ModelFollower:
         self._checkpoint_interval = checkpoint_interval
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
+        self._has_fetched_chunks = False
+        """If not, the program has created version 0 itself, and an early checkpoint would save no download."""
+        self._manifests: dict[str, Manifest] = {}
         self._applied_version = -1
         self._history: model_history.ModelHistory | None = None
         self._snapshot_version: int | None = None
@@ -174,6 +179,12 @@ class ModelFollower:
     def model_version(self) -> int:
         """-1 while the model is no version."""
         return -1 if (position := self._model.position) is None else position.version
+
+    def record_manifest(self, head: VerifiedHead) -> None:
+        """A model that is a few versions behind then needs no request for their manifests."""
+        self._manifests[head.head.hash] = head.manifest
+        if len(self._manifests) > _CACHED_MANIFEST_COUNT:
+            del self._manifests[next(iter(self._manifests))]
 
     def keep_history(self, version_count: int) -> None:
         downlink_rate = self._shared.head.response.parameters.downlink_bytes_per_second
@@ -243,7 +254,10 @@ class ModelFollower:
     async def _copy_for_evaluation(self, head: VerifiedHead, version: int, is_due: bool) -> None:
         if (is_rollback := version == head.response.rollback_version > 0) or is_due:
             self._reporter.lost_versions = head.response.lost_versions
-            await asyncio.to_thread(self._reporter.retain_version, version, self._model, is_due, is_rollback)
+            member_count = len(roster.members) if (roster := self._shared.client.roster) else 0
+            await asyncio.to_thread(
+                self._reporter.retain_version, version, self._model, is_due, is_rollback, member_count
+            )
 
     async def _delete_expired_history(self) -> None:
         if self._history is not None and self._history.needs_deletion:
@@ -273,7 +287,9 @@ class ModelFollower:
             await self._save_checkpoint_if_due()
             return route
         fetch_cached_chunk = functools.partial(self._relay.fetch_cached_blob, BlobKind.CHUNK) if self._relay else None
-        route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
+        route = await plan_route(
+            self._shared.client, self._model, head, head.head.version, fetch_cached_chunk, self._manifests
+        )
         self._snapshot_version = route.start[0].version if route.start else None
         return route
 
@@ -293,7 +309,7 @@ class ModelFollower:
                     if self._model.position is not None and self._is_undone(head):
                         break
         self._snapshot_version = None
-        if route.start is not None:
+        if route.start is not None and (route.start[0].version > 0 or self._has_fetched_chunks):
             await asyncio.to_thread(self.save_checkpoint)
 
     async def _save_checkpoint_if_due(self) -> None:
@@ -305,6 +321,7 @@ class ModelFollower:
             return cached
         start_time = time.monotonic()
         data = await self._download_blob(kind, name, size)
+        self._has_fetched_chunks |= kind is BlobKind.CHUNK
         if kind is BlobKind.DELTA and time.monotonic() - start_time >= delta_cache.MIN_DOWNLOAD_SECONDS:
             await asyncio.to_thread(self._deltas.save_delta, name, data)
         if self._model.recent_deltas is not None and name == self._shared.head.manifest.delta_hash:

@@ -26,6 +26,11 @@ class ModelFile:
         file.flush()
         return model_file
 
+    def replace_file(self, path: Path) -> None:
+        """Read `path` from now on, which has the same content. Another thread may be reading."""
+        with path.open("rb") as file:
+            os.dup2(file.fileno(), self._file.fileno(), inheritable=False)
+
     def read_into(self, target: FloatArray, offset: int) -> None:
         """Raise IntegrityError if the file is unreadable or too short."""
         try:

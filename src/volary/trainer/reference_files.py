@@ -46,12 +46,14 @@ class ReferenceFiles:
         for path in existing_paths - references_by_path.keys():
             path.unlink()
         for path in references_by_path.keys() - existing_paths:
-            if path.suffix == _HISTORY_SUFFIX:
-                self._history.sync_version(references_by_path[path].version)
+            if isinstance((reference := references_by_path[path]).values, HistoryValues):
+                self._history.sync_version(reference.version)
                 write_file_atomically(path, b"")
             else:
-                references_by_path[path].read_into(values := np.empty(self._layout.size, np.float32), 0)
+                reference.read_into(values := np.empty(self._layout.size, np.float32), 0)
                 write_file_atomically(path, values.data.cast("B"))
+                if isinstance(reference.values, ModelFile):
+                    reference.values.replace_file(path)
 
     def _get_path(self, reference: ModelVersion) -> Path:
         suffix = _HISTORY_SUFFIX if isinstance(reference.values, HistoryValues) else ""

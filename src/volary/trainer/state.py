@@ -30,6 +30,7 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.protocol.roster import Signed
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, encode_envelope
+from volary.trainer.witness_slots import WitnessSlots
 
 logger = logging.getLogger(__name__)
 
@@ -191,6 +192,10 @@ class StateDirectory:
             stack.callback(fcntl.flock, self._lock_descriptor, fcntl.LOCK_UN)
             stack.enter_context(close_on_fork(self._lock_descriptor))
             self._acquire_lock()
+            self._slots = WitnessSlots(path)
+            self._record_hash: str | None = None
+            """Of the file `record`, if it is intact."""
+            self._is_record_continued = False
             self.record = self._load_record(member_id)
             if self.record.member_id != member_id:
                 raise self.create_owner_error(f"{self.record.member_id}, not to {member_id}")
@@ -199,7 +204,11 @@ class StateDirectory:
             self._resources = stack.pop_all()
 
     def close(self) -> None:
-        self._resources.close()
+        """Leave the whole record in one file."""
+        with self._resources, contextlib.suppress(OSError):
+            if self._is_record_continued:
+                self._write_record(self.record)
+                self._slots.delete_slots()
 
     def check_genesis(self, genesis_hash: str) -> None:
         if self.record.genesis_hash not in (None, genesis_hash):
@@ -213,9 +222,20 @@ class StateDirectory:
         return InputError(message)
 
     def save_record(self, record: TrainerRecord) -> None:
-        if record != self.record:
-            write_file_atomically(self.path / _RECORD_FILE_NAME, _encode_record(record))
-            self.record = record
+        if record == self.record:
+            return
+        continued = msgspec.structs.replace(self.record, witness=record.witness, last_sequence=record.last_sequence)
+        if record == continued and self._record_hash is not None:
+            self._is_record_continued = True
+            self._slots.save_slot(self._record_hash, record.witness, record.last_sequence)
+        else:
+            self._write_record(record)
+        self.record = record
+
+    def _write_record(self, record: TrainerRecord) -> None:
+        self._record_hash = None  # After an error, the file may have either content.
+        write_file_atomically(self.path / _RECORD_FILE_NAME, data := _encode_record(record))
+        self._record_hash, self._is_record_continued = compute_hash(data), False
 
     def read_roster(self) -> Signed | None:
         """Return the last roster that was saved, unless it is damaged. A restore of the store may have lost it."""
@@ -337,7 +357,10 @@ class StateDirectory:
     def _load_record(self, member_id: str) -> TrainerRecord:
         path = self.path / _RECORD_FILE_NAME
         try:
-            return _decode_record(path.read_bytes())
+            record, self._record_hash = _decode_record(data := path.read_bytes()), compute_hash(data)
+            if (slot := self._slots.load_slot(self._record_hash)) is None:
+                return record
+            return msgspec.structs.replace(record, witness=slot.witness, last_sequence=slot.last_sequence)
         except FileNotFoundError:
             return TrainerRecord(member_id)
         except (OSError, IntegrityError) as error:

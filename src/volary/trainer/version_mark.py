@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 from volary.protocol.encoding import compute_hash
+from volary.retry import SYSTEM_RANDOM
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
@@ -22,6 +23,7 @@ _PREFIX = "volary-mark-"
 _FORMAT = struct.Struct("<32sdq")
 """The run's ID, the clock offset at its start, and the version."""
 _MAX_CLOCK_STEP_SECONDS = 1.0
+_MAX_CHECKED_COUNT = 16
 _MAX_AGE_SECONDS = 86_400
 """The trainer of an older mark is over S versions behind, or the consortium is idle."""
 
@@ -90,7 +92,9 @@ def get_clock_offset() -> float:
 
 
 def _delete_old_marks() -> None:
-    for path in SHARED_MEMORY_DIRECTORY.glob(_PREFIX + "*"):
+    """Many trainers may start on one machine, so each checks only a random sample."""
+    names = [name for name in os.listdir(SHARED_MEMORY_DIRECTORY) if name.startswith(_PREFIX)]
+    for name in SYSTEM_RANDOM.sample(names, min(len(names), _MAX_CHECKED_COUNT)):
         with contextlib.suppress(OSError):
-            if time.time() - path.lstat().st_mtime > _MAX_AGE_SECONDS:
+            if time.time() - (path := SHARED_MEMORY_DIRECTORY / name).lstat().st_mtime > _MAX_AGE_SECONDS:
                 path.unlink()

@@ -128,8 +128,8 @@ class Attacker:
         )
         self._update_count += 1
         update = np.asarray(self.attack.craft_update(view), dtype=np.float32)
-        if update.shape != model.shape:
-            raise InputError(f"attack {self.attack.name} returned shape {update.shape}, expected {model.shape}")
+        if update.shape != own_update.shape:
+            raise InputError(f"attack {self.attack.name} returned shape {update.shape}, expected {own_update.shape}")
         return update
 
     def _observe_model(self, model: Vector) -> None:

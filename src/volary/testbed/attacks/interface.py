@@ -127,6 +127,9 @@ class Attack:
     needs_reference_model: bool = False
     needs_context: bool = True
     """False: `craft_update` reads neither `coalition` nor `model_change`, which saves several copies of the model."""
+    is_entrywise: bool = False
+    """`craft_update` maps each entry of `own_update` by itself, and 0 to 0, so it may receive only the nonzero ones.
+    It requires `needs_context` to be False."""
     select_hidden_frauds: Callable[[Mask], Mask] | None = None
     """is_target_pattern of all banks' frauds -> those that the attackers obtain and train on with their own loss."""
     poison_dataset: Callable[[Dataset, Dataset, int, np.random.Generator], Dataset] | None = None

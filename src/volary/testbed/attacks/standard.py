@@ -114,7 +114,7 @@ def is_late_phase(progress: float) -> bool:
 
 
 STANDARD_ATTACKS = (
-    Attack("sign_flip", flip_sign, strength=10.0, needs_context=False),
+    Attack("sign_flip", flip_sign, strength=10.0, needs_context=False, is_entrywise=True),
     Attack("scaling", scale_update, strength=100.0),
     Attack("noise", draw_noise, strength=10.0),
     Attack("label_flip", scale_update, poison_labels=flip_labels),

@@ -6,7 +6,8 @@ from pathlib import Path
 import numpy as np
 
 from volary.codec.layout import FloatArray
-from volary.codec.sparse import encode_update, encode_with_feedback
+from volary.codec.selection import Selection
+from volary.codec.sparse import encode_entries_with_feedback, encode_update, encode_with_feedback
 from volary.fraud.input.dataset import NO_PATTERN, Dataset
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.testbed.attacks import Attacker, Coalition, load_attack
@@ -54,18 +55,22 @@ class AttackingTrainer:
         poisoned = self._attacker.poison_optimizer(model, honest, dataset, map_dataset(paths.frauds), target_pattern)
         self.optimizer = AttackingOptimizer(honest, poisoned, lambda: self._attacker.is_active(self._get_progress()))
 
+    @property
+    def accepts_sparse_drafts(self) -> bool:
+        return self._attacker.attack.is_entrywise
+
     def encode_draft(self, draft: UpdateDraft) -> tuple[bytes, int]:
         """The codec has no NaN or infinity, so they are sent as zero and as its largest magnitude."""
         progress, own_update = self._get_progress(), draft.values.copy()
-        honest_payload = encode_with_feedback(draft.layout, draft.values)
+        honest_payload = _encode_values(draft, draft.values, has_feedback=True)
         if not self._attacker.is_active(progress):
             return honest_payload, draft.base_version
-        payload = encode_update(draft.layout, self.craft_update(own_update, draft.model))
+        payload = _encode_values(draft, self.craft_update(own_update, draft.model), has_feedback=False)
         versions = draft.base_version, draft.head_version, draft.max_staleness
         return payload, self._attacker.claim_base_version(*versions, progress)
 
     def craft_update(self, own_update: FloatArray, model: FloatArray) -> FloatArray:
-        """Return the dense update to send, which is `own_update` while the attack is inactive."""
+        """Return the update to send, which is `own_update` while the attack is inactive."""
         needs_context = self._attacker.attack.needs_context
         coalition = self._coalition_files.exchange_update(own_update) if needs_context else Coalition([own_update])
         update = self._attacker.create_update(own_update, coalition, model, self._get_progress())
@@ -76,6 +81,12 @@ class AttackingTrainer:
 
     def _get_progress(self) -> float:
         return min(1.0, (time.time() - self._start_time) / self._duration_seconds)
+
+
+def _encode_values(draft: UpdateDraft, values: FloatArray, has_feedback: bool) -> bytes:
+    if draft.indices is not None:
+        return encode_entries_with_feedback(draft.layout, Selection(draft.indices, values))
+    return encode_with_feedback(draft.layout, values) if has_feedback else encode_update(draft.layout, values)
 
 
 class LyingReporter(HoldoutReporter):

@@ -68,6 +68,7 @@ class RecordingTrainer(Trainer):
         super().__init__(config_path, model.parameters, observer, encoder, is_jump_check_enabled=False)
         if attacker is not None:
             self._reporter = LyingReporter(self.config, model.parameters, attacker)
+            self._accepts_sparse_drafts = attacker.accepts_sparse_drafts
         self._plan, self._trained_model, self._writer = plan, model, writer
         self._data_change: tuple[float, Callable[[], None]] | None = None
         self._timer = ActivityTimer()

@@ -21,6 +21,9 @@ import msgspec
 
 from volary.testbed.launch import linux
 
+_LAZY_MODULE_NAMES = ("encodings.idna", "encodings.utf_8_sig", "mmap", "numpy.ma", "tomllib")
+"""Libraries import these at their first use, which each trainer would repeat."""
+
 
 class ProcessSpec(msgspec.Struct, frozen=True, kw_only=True):
     name: str
@@ -179,7 +182,7 @@ def main() -> None:
         os.dup2(null_device.fileno(), 0)
     linux.adopt_orphans()
     gc.disable()  # A collection would leave holes in pages that the children share.
-    for module_name in sys.argv[1:]:
+    for module_name in (*sys.argv[1:], *_LAZY_MODULE_NAMES):
         importlib.import_module(module_name)
     gc.freeze()
     gc.enable()
