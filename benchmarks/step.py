@@ -59,7 +59,7 @@ class TimedExchange:
     def __init__(self, log, held_slices):
         self.held_slices, self._log, self.times = held_slices, log, [time.perf_counter()]
 
-    def combine_partials(self, _, combine):
+    def combine_partials(self, _, combine, is_last):
         call = len(self.times) // 2
         self.times.append(time.perf_counter())
         combined = self._log.combined[call] if self.held_slices else combine(list(self._log.partials[call].values()))

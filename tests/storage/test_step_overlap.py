@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.storage.test_distributed_step import commit_on_nodes, intercept_step
 from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
+from volary.protocol.blobs import BlobKind
 from volary.storage import step_sessions
 from volary.storage.step_process import Preload, StepChild
 from volary.store.commit import sharded_step, step_driver
@@ -67,12 +68,14 @@ async def test_a_node_reads_the_slices_that_it_took_over_after_the_preload(tmp_p
         await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
 
 
-async def test_a_commit_frees_the_step_processes(tmp_path, monkeypatch):
+async def test_a_commit_frees_the_step_processes_and_fills_the_download_caches(tmp_path, monkeypatch):
     monkeypatch.setattr(step_sessions, "IDLE_SECONDS", 3600.0)
     async with ShardedCluster(tmp_path, 3) as cluster:
         await commit_on_nodes(cluster)
-        nodes = cluster.nodes.values()
+        nodes, gateways = cluster.nodes.values(), cluster.gateways.values()
         await wait_until(lambda: all(node.sessions._idle_children and not node.sessions._sessions for node in nodes))
+        key = (BlobKind.DELTA, cluster.replicas[0].chain.get_delta_hashes(1, 1)[1], False)
+        await wait_until(lambda: all(key in gateway.cache._blobs for gateway in gateways))
 
 
 async def test_the_driver_gets_from_its_replica_the_blobs_that_have_no_file(tmp_path, monkeypatch):

@@ -65,7 +65,7 @@ class ThreadExchange:
     def __init__(self, log, held_slices, is_combining):
         self.held_slices, self._log, self._is_combining, self._call_count = held_slices, log, is_combining, 0
 
-    def combine_partials(self, partials, combine):
+    def combine_partials(self, partials, combine, is_last):
         call, self._call_count = self._call_count, self._call_count + 1
         assert sorted(partials) == sorted(self.held_slices)
         all_partials = self._log.partials.setdefault(call, {})
@@ -84,7 +84,7 @@ class ReplayExchange:
     def __init__(self, log, held_slices):
         self.held_slices, self._log, self.call_count = held_slices, log, 0
 
-    def combine_partials(self, partials, combine):
+    def combine_partials(self, partials, combine, is_last):
         assert partials == {index: self._log.partials[self.call_count][index] for index in self.held_slices}
         self.call_count += 1
         return self._log.combined[self.call_count - 1]

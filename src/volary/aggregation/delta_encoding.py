@@ -28,7 +28,8 @@ def encode_shard_delta(shard: Shard, values: FloatArray, byte_budget: int) -> by
     if shard.slice_count == 1:
         selections = (_select_entries(*held, max_count) for held in zip(shard.slices, slice_values, strict=True))
         deltas = [_wrap_bytes(encode_selected_delta(layout, selection, byte_budget)) for selection in selections]
-        return shard.collective.run_reduction(Reduction(deltas, lambda partials: partials[0]))[0].tobytes()
+        (delta,) = shard.collective.run_reduction(Reduction(deltas, lambda partials: partials[0]), is_last=True)
+        return delta.tobytes()
 
     histograms = [[histogram] for histogram in shard.map_in_threads(count_magnitudes, slice_values)]
     (counts,) = shard.collective.run_reduction(
@@ -45,7 +46,7 @@ def encode_shard_delta(shard: Shard, values: FloatArray, byte_budget: int) -> by
     pieces = shard.map_in_threads(
         encode_slice, shard.slices, slice_values, counts[shard.collective.held_slices].tolist()
     )
-    return shard.collective.run_reduction(Reduction(pieces, combine))[0].tobytes()
+    return shard.collective.run_reduction(Reduction(pieces, combine), is_last=True)[0].tobytes()
 
 
 def _select_entries(model_slice: Slice, values: FloatArray, count: int) -> Selection:

@@ -26,10 +26,13 @@ class Exchange(Protocol):
     @property
     def held_slices(self) -> Sequence[int]: ...
 
-    def combine_partials(self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes]) -> bytes:
+    def combine_partials(
+        self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes], is_last: bool
+    ) -> bytes:
         """Block until `combine` of every slice's partial result, in slice order, is known here or elsewhere.
 
-        `partials` has those of `held_slices`. An exception ends the step.
+        `partials` has those of `held_slices`. An exception ends the step. `is_last` says that no participant
+        needs the result for a further call. A wrong value only costs time.
         """
         ...
 
@@ -49,6 +52,7 @@ class Collective:
         """Without `exchange`, this participant holds every slice. With `is_condensed`, equal arrays are sent once."""
         self.held_slices = sorted(exchange.held_slices) if exchange else list(range(slice_count))
         self._exchange, self._is_condensed = exchange, is_condensed
+        self._is_last = False
         self._pending: list[tuple[Reduction, list[NDArray[Any]]]] = []
 
     @property
@@ -67,7 +71,9 @@ class Collective:
 
         return get_result
 
-    def run_reduction(self, reduction: Reduction) -> Arrays:
+    def run_reduction(self, reduction: Reduction, is_last: bool = False) -> Arrays:
+        """`is_last` is as in `Exchange.combine_partials`."""
+        self._is_last = is_last
         return self.submit_reduction(reduction)()
 
     def _complete_pending(self) -> None:
@@ -89,7 +95,8 @@ class Collective:
             slice_index: self._encode_arrays([reduction.partials[position] for reduction in reductions])
             for position, slice_index in enumerate(self.held_slices)
         }
-        return [list(map(np.array, group)) for group in _decode_arrays(exchange.combine_partials(partials, combine))]
+        combined = exchange.combine_partials(partials, combine, self._is_last)
+        return [list(map(np.array, group)) for group in _decode_arrays(combined)]
 
     def _encode_arrays(self, groups: Sequence[Arrays]) -> bytes:
         first_indices: dict[tuple[str, tuple[int, ...], bytes], int] = {}

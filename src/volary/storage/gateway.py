@@ -92,6 +92,11 @@ class Gateway:
             return replace(self._main_health, state="unreachable")
         return self._main_health if self.follower.is_ready else replace(self._main_health, state="no_quorum")
 
+    async def follow_store(self) -> None:
+        await self.follower.follow_store()
+        if (manifest := self.follower.manifest) and manifest.delta_hash:
+            self.cache.prefetch_delta(manifest.delta_hash)
+
     async def discard_expired_uploads(self) -> None:
         self.api.uploads.discard_expired()
 
@@ -109,7 +114,7 @@ async def run_gateway(
         )
         on_start(gateway)
         await run_until_error(
-            run_periodically(follower.follow_store, FOLLOW_INTERVAL),
+            run_periodically(gateway.follow_store, FOLLOW_INTERVAL),
             run_periodically(gateway.scatter.probe_nodes, _MAINTENANCE_INTERVAL),
             run_periodically(gateway.discard_expired_uploads, _MAINTENANCE_INTERVAL),
             run_periodically(trim_heap, TRIM_INTERVAL),

@@ -64,7 +64,7 @@ class _PipeExchange:
         self.held_slices = list_slices(mask)
 
     def combine_partials(
-        self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes], is_last: bool = True
+        self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes], is_last: bool
     ) -> bytes:
         send_message(RoundResult([partials[index] for index in self.held_slices]))
         return cast(bytes, receive_message(bytes))

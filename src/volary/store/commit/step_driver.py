@@ -89,7 +89,7 @@ class _CombiningExchange:
         self._unsent_input: bytes | None = None
 
     def combine_partials(
-        self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes], is_last: bool = True
+        self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes], is_last: bool
     ) -> bytes:
         """The nodes get the combination at once, so that they continue the rule while this thread does."""
         self._send_input()
