@@ -343,7 +343,7 @@ async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, adve
 
 @pytest.mark.parametrize("answer", [Verdict.REFUTED, b"no signature"])
 async def test_committer_that_withholds_its_own_signature_waits_for_a_late_signer(cluster, adversary, answer):
-    """The spare signer starts its step only after SPARE_SIGNER_DELAY_SECONDS."""
+    """Replica 2 is outside the ranking, and starts its step only after SPARE_SIGNER_DELAY_SECONDS."""
     certificate = adversary.replica.signer.certificate
     adversary.replace_method(
         "confirmations.answer_statements", lambda bodies: asyncio.sleep(0, Answers(certificate, [answer] * len(bodies)))

@@ -50,28 +50,51 @@ async def test_rule_version_rises_once_a_majority_is_upgraded(
     assert (ledger.replace_rule_version if is_sealed else committer.seal_buffer).called == is_write_expected
 
 
-@pytest.mark.parametrize(("is_fetching", "is_step_long"), [(False, False), (True, False), (False, True)])
-async def test_spare_signer_starts_at_once_if_a_signer_lacks_payloads_or_steps_are_long(
-    monkeypatch, is_fetching, is_step_long
-):
-    monkeypatch.setattr(scheduler, "SPARE_SIGNER_DELAY_SECONDS", 600)
-    monkeypatch.setattr(scheduler, "STEP_STAGGER_SECONDS", 600)
+def create_signer(rank, state="ready"):
+    """Return the scheduler of the replica that has `rank` for the sealed version 8 of five, and its committer."""
     names = rank_candidates([f"store{index}" for index in range(5)], "8")
-    replicas = [
-        ReplicaHealth(
-            name, "", "ready", rule_version=RULE_VERSION, is_fetching_payloads=is_fetching and name == names[1]
-        )
-        for name in (names[3], *names[:3], names[4])
-    ]
+    replicas = [ReplicaHealth(names.pop(rank), "", state, rule_version=RULE_VERSION)]
+    replicas += [ReplicaHealth(name, "", "ready", rule_version=RULE_VERSION) for name in names]
     view = SimpleNamespace(
         head=SimpleNamespace(version=7),
-        seal=SimpleNamespace(rule_version=RULE_VERSION),
+        seal=SimpleNamespace(version=8, rule_version=RULE_VERSION),
         roster=SimpleNamespace(requires_certificates=True),
         max_rule_version=RULE_VERSION,
         control=Control(),
         is_sealed=True,
         can_seal=lambda: False,
     )
-    committer = AsyncMock(last_step_seconds=scheduler.LONG_STEP_SECONDS * (2 if is_step_long else 0.5))
-    await scheduler.CommitScheduler(AsyncMock(view=view), committer, lambda: replicas).advance_chain()
-    assert committer.compute_sealed_buffer.called == (is_fetching or is_step_long)
+    committer = AsyncMock(requested_version=7)
+    return scheduler.CommitScheduler(AsyncMock(view=view), committer, lambda: replicas), committer
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(scheduler, "time", clock := SimpleNamespace(now=0.0, monotonic=lambda: clock.now))
+    return clock
+
+
+async def find_first_call_time(clock, signer, method):
+    for step in range(1000):
+        clock.now = step / 100 + 1e-6 * bool(step)
+        await signer.advance_chain()
+        if method.called:
+            return step / 100
+    return None
+
+
+@pytest.mark.parametrize(("rank", "state", "expected_seconds"), [(0, "ready", 0), (4, "ready", 0), (0, "repairing", 3)])
+async def test_every_ready_replica_starts_the_step_at_once(clock, rank, state, expected_seconds):
+    signer, committer = create_signer(rank, state)
+    assert await find_first_call_time(clock, signer, committer.compute_sealed_buffer) == expected_seconds
+
+
+@pytest.mark.parametrize(
+    ("rank", "is_requested", "expected_seconds"), [(0, False, 0), (4, False, 0.08), (0, True, 0.5), (1, True, 1)]
+)
+async def test_a_replica_that_only_asks_for_signatures_delays_the_commit_briefly(
+    clock, rank, is_requested, expected_seconds
+):
+    signer, committer = create_signer(rank)
+    committer.requested_version += is_requested
+    assert await find_first_call_time(clock, signer, committer.commit_sealed_buffer) == expected_seconds

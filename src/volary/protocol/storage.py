@@ -108,6 +108,8 @@ class StepCall(msgspec.Struct, frozen=True):
     input_hashes: Annotated[list[Hash], msgspec.Meta(min_length=1, max_length=256)]
     inputs: list[bytes]
     """The last of those inputs, as far as the node may lack them."""
+    max_small_output_size: Count | None = None
+    """Lowers the node's limit on the mean size of `small_outputs`."""
 
 
 class StepProgress(msgspec.Struct, frozen=True):

@@ -145,7 +145,8 @@ class StepSessions:
             return StepProgress(len(session.input_hashes), [], [])
         hashes = session.output_hashes[index]
         outputs = [session.outputs[name] for name in set(hashes)]
-        is_small = sum(map(len, outputs)) <= _MAX_SMALL_OUTPUT_BYTES * len(hashes)
+        max_size = min(_MAX_SMALL_OUTPUT_BYTES, call.max_small_output_size or _MAX_SMALL_OUTPUT_BYTES)
+        is_small = sum(map(len, outputs)) <= max_size * len(hashes)
         return StepProgress(len(session.input_hashes), hashes, outputs if is_small else [])
 
     def get_outputs(self, names: Sequence[str]) -> list[bytes]:

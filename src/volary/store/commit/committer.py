@@ -83,11 +83,13 @@ class Committer:
         self._steps = Batcher(self._compute_batch, concurrency=1, max_batch_size=2**31)
         self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
-        self._stored_result: StepResult | None = None
+        self._local_write: tuple[StepResult, asyncio.Task[None]] | None = None
+        self.requested_version = 0
+        """The last sealed version for whose signature a replica has asked."""
         self._assembly_wait: tuple[int, float] | None = None
         """A version, and the monotonic time from which peers are asked to assemble its updates."""
         self.is_fetching_payloads = False
-        self.last_step_seconds = 0.0
+        self._step_seconds = 0.0
 
     async def seal_buffer(self, must_reject_revoked: bool = False) -> SealedBuffer | None:
         """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full.
@@ -111,6 +113,7 @@ class Committer:
         await self._steps.close()
         await self._step_process.close()
         await self._sharded_step.close()
+        await cancel_tasks([self._local_write[1]] if self._local_write else [])
 
     async def commit_sealed_buffer(self, seal: Seal) -> None:
         """Compute and commit the version of `seal` if it is the current one. Cancelling the call stops no step."""
@@ -119,24 +122,37 @@ class Committer:
     async def compute_sealed_buffer(self, seal: Seal) -> None:
         """Like `commit_sealed_buffer`, but only so that this replica can sign another one's result."""
         await self._steps.enqueue(seal)
-        if self._computed is not None and (result := self._computed[1]) is not self._stored_result:
-            self._stored_result = result
-            # The replica that commits then only asks whether this one has the delta, instead of sending it.
-            with contextlib.suppress(RefusalError):
-                await self._blobs.store_locally(*_list_blobs(result))
 
     async def wait_for_step(self, version: int) -> str | None:
         """Return the manifest hash of `version` once this replica has computed it, or None if it is not sealed."""
         while (buffer := self._ledger.view.get_sealed_buffer()) and buffer.seal.version == version:
-            if self._computed is not None and self._computed[0] == buffer:
+            self.requested_version = version
+            if (computed := self._computed) is not None and computed[0] == buffer:
+                await asyncio.shield(self._start_local_write(computed[1]))
                 await self._chain_verifier.verify_buffer(buffer)
-                return compute_hash(self._computed[1].manifest)
+                return compute_hash(computed[1].manifest)
             await self._step_ended.wait(_SEAL_POLL_SECONDS)
         return None
 
+    def _start_local_write(self, result: StepResult) -> asyncio.Task[None]:
+        """A signer stores what it signs, so that no committer can withhold a certified version."""
+
+        async def store_blobs() -> None:
+            with contextlib.suppress(RefusalError):
+                await self._blobs.store_locally(*_list_blobs(result))
+
+        def forget_failure(task: asyncio.Task[None]) -> None:
+            if (task.cancelled() or task.exception()) and self._local_write == (result, task):
+                self._local_write = None
+
+        if self._local_write is None or self._local_write[0] is not result:
+            self._local_write = result, asyncio.create_task(store_blobs())
+            self._local_write[1].add_done_callback(forget_failure)
+        return self._local_write[1]
+
     async def _compute_batch(self, seals: list[Seal]) -> list[None]:
         buffer = self._ledger.view.get_sealed_buffer()
-        if buffer is not None and buffer.seal in seals:
+        if buffer is not None and buffer.seal in seals and (self._computed is None or self._computed[0] != buffer):
             verification = asyncio.create_task(self._verify_buffer(buffer))
             try:
                 await self._compute_version(buffer)
@@ -153,14 +169,13 @@ class Committer:
 
     async def _commit_batch(self, seals: list[Seal]) -> list[None]:
         if (seal := self._ledger.view.seal) in seals:
-            start_time = time.monotonic()
             await self._steps.enqueue(seal)
             if self._computed is not None and self._computed[0] == self._ledger.view.get_sealed_buffer():
-                await self._commit_result(*self._computed, time.monotonic() - start_time)
+                await self._commit_result(*self._computed)
         return [None] * len(seals)
 
-    async def _commit_result(self, buffer: SealedBuffer, result: StepResult, step_seconds: float) -> None:
-        seal, blobs, self._stored_result = buffer.seal, _list_blobs(result), result
+    async def _commit_result(self, buffer: SealedBuffer, result: StepResult) -> None:
+        seal, blobs = buffer.seal, _list_blobs(result)
         manifest_hash = blobs[-1].name
         replication = asyncio.create_task(map_concurrently(self._blobs.store_on_majority, blobs, len(blobs)))
         try:
@@ -170,7 +185,7 @@ class Committer:
             await cancel_tasks([replication])
         if await self._ledger.commit_version(seal, manifest_hash, certificate):
             fields = {"version": seal.version, "hash": manifest_hash, "update_count": len(buffer.entries)}
-            logger.info("committed", extra={**fields, "step_seconds": step_seconds, "seal_time": seal.time})
+            logger.info("committed", extra={**fields, "step_seconds": self._step_seconds, "seal_time": seal.time})
 
     async def _certify_step(self, seal: Seal, manifest_hash: str) -> StepCertificate | msgspec.UnsetType:
         view = self._ledger.view
@@ -182,8 +197,6 @@ class Committer:
 
     async def _compute_version(self, buffer: SealedBuffer) -> None:
         """Set `_computed`, unless the seal had to be amended or has been replaced."""
-        if self._computed is not None and self._computed[0] == buffer:
-            return
         view = self._ledger.view
         is_current = buffer.seal.roster_hash == view.roster_hash
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
@@ -199,11 +212,13 @@ class Committer:
                     return
             else:
                 response = await self._step_process.run_step(buffer)
-            self.last_step_seconds = time.monotonic() - start_time
-            fields = {"version": buffer.seal.version, "seconds": self.last_step_seconds}
+            self._step_seconds = time.monotonic() - start_time
+            fields = {"version": buffer.seal.version, "seconds": self._step_seconds}
             logger.info("step ended", extra={**fields, "is_sharded": is_sharded})
             if response.result is not None:
                 self._computed = (buffer, response.result)
+                if view.roster.requires_certificates:
+                    self._start_local_write(response.result)
                 return
             for kind, name in response.missing_blobs:
                 if kind is BlobKind.UPDATE:

@@ -9,7 +9,7 @@ import math
 import time
 from dataclasses import dataclass
 
-from volary.concurrency import RETRYABLE_ERRORS, PacedNotifier
+from volary.concurrency import RETRYABLE_ERRORS, Notifier, PacedNotifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Head, HeadQuery, HeadStatement
@@ -27,7 +27,7 @@ MAX_PUBLICATION_LAG_SECONDS = 5.0
 """So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
 _RETRY_INTERVAL = 0.1
 _POLLS_PER_WAKE = 8
-_WAKE_INTERVAL = 0.008
+_WAKE_INTERVAL = 0.003
 """Answering all polls at once would delay every submit after a commit (journal/control-path.md)."""
 
 
@@ -48,6 +48,7 @@ class Publisher:
         self._chain = chain
         self._pacing = pacing
         self._changed = PacedNotifier(_POLLS_PER_WAKE, _WAKE_INTERVAL)
+        self._changed_at_once = Notifier()
         self.outcome_trees = OutcomeTrees(chain)
         self._lock = asyncio.Lock()
         self._announced_state: object = None
@@ -110,6 +111,7 @@ class Publisher:
         state = (self.publication, self.is_ready, self.is_lagging, self._pacing.is_starving, self._ledger.view.control)
         if state != self._announced_state:
             self._announced_state = state
+            self._changed_at_once.notify_all()
             self._changed.notify_all()
 
     async def _publish_newest_head(self, barrier: bool) -> None:
@@ -131,6 +133,8 @@ class Publisher:
                 await asyncio.sleep(_RETRY_INTERVAL)
 
     async def wait_for_head(self, query: HeadQuery) -> Publication:
+        """The polls of trainers are woken a few at a time. The others, such as a storage node's, come first."""
+        changed = self._changed_at_once if query.is_starving is None else self._changed
         deadline = asyncio.get_running_loop().time() + query.timeout
         if query.after > self._get_publication().head.version or query.after < 0:
             await self._publish_newest_head(barrier=True)
@@ -140,7 +144,7 @@ class Publisher:
             timeout = deadline - asyncio.get_running_loop().time()
             if is_news or timeout <= 0:
                 return publication
-            await self._changed.wait(timeout)
+            await changed.wait(timeout)
 
     def _get_publication(self) -> Publication:
         self.check_ready()

@@ -10,14 +10,20 @@ from volary.store.commit.rule_adoption import select_rule_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.latency import select_slow_replicas
 
-SEAL_STAGGER_SECONDS = 0.3
+SEAL_STAGGER_SECONDS = 0.02
 STEP_STAGGER_SECONDS = 3.0
-"""Per rank among the ready replicas that are not slow. A failed one leaves the ranking after one missed heartbeat."""
+"""Per rank among the ready replicas that are not slow. A failed one leaves the ranking after one missed heartbeat.
+If the roster requires certificates, all of them compute each step at once (journal/first-signers.md)."""
+COMMIT_STAGGER_SECONDS = 0.02
+"""Per rank, from the end of the replica's own step."""
+TAKEOVER_STAGGER_SECONDS = 0.5
+"""Replaces it, from rank 0 on, once another replica has asked for a signature on that step."""
 SPARE_SIGNER_DELAY_SECONDS = 3.0
-LONG_STEP_SECONDS = 1.5
-"""After a longer step, a spare signer starts the next one at once. It would otherwise join too late to help."""
+"""For a replica outside the ranking."""
 FOREIGN_RULE_TIMEOUT = 20.0
 """During an upgrade, how long a step of a later rule version is left to the replicas that run it."""
+
+_TIMER_RESOLUTION = 0.001
 
 
 def rank_replicas(replicas: Sequence[ReplicaHealth], version: int) -> list[str]:
@@ -34,46 +40,65 @@ class CommitScheduler:
         self._ledger = ledger
         self._committer = committer
         self._list_health = list_health
-        self._opportunity: tuple[str, int, int] | None = None
-        self._opportunity_time = 0.0
+        self._opportunities: dict[str, tuple[tuple[int, int], float]] = {}
+        """By action: the version and the sealed rule version for which it last became possible, and when."""
 
     async def advance_chain(self) -> None:
         view = self._ledger.view
         if not (view.is_sealed or view.can_seal()) or select_rule_version(view, self._list_health()) is None:
             return
-        if view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS):
+        if view.can_seal() and await self._wait_for_turn("seal", SEAL_STAGGER_SECONDS):
             await self._committer.seal_buffer()
         rule_version = select_rule_version(view, self._list_health())  # Another replica may have sealed meanwhile.
         if rule_version is None or not view.is_sealed or view.control.is_halted:
             return
-        is_due = self._is_due("step", STEP_STAGGER_SECONDS)
-        if not is_due and view.seal.rule_version == rule_version and self._is_needed_as_signer():
-            await self._committer.compute_sealed_buffer(view.seal)
-        if is_due:
-            if view.seal.rule_version == rule_version:
-                await self._committer.commit_sealed_buffer(view.seal)
-            elif view.seal.rule_version < rule_version or self._is_overdue():
-                await self._ledger.replace_rule_version(view.seal, rule_version)
+        seal, is_due = view.seal, self._is_due("step", STEP_STAGGER_SECONDS)
+        if seal.rule_version != rule_version:
+            if is_due and (seal.rule_version < rule_version or self._get_age("step") >= FOREIGN_RULE_TIMEOUT):
+                await self._ledger.replace_rule_version(seal, rule_version)
+        elif not view.roster.requires_certificates:
+            if is_due:
+                await self._committer.commit_sealed_buffer(seal)
+        elif is_due or self._is_ranked() or self._get_age("step") >= SPARE_SIGNER_DELAY_SECONDS:
+            await self._committer.compute_sealed_buffer(seal)
+            if view.is_sealed and view.seal == seal and await self._wait_for_commit_turn(seal.version):
+                await self._committer.commit_sealed_buffer(seal)
 
-    def _is_needed_as_signer(self) -> bool:
-        """The first ranks of a quorum start together. The others join if the commit is late, or steps are long."""
-        is_late = time.monotonic() - self._opportunity_time >= SPARE_SIGNER_DELAY_SECONDS
-        is_in_quorum = self._get_rank() <= len(self._list_health()) // 2
-        is_long = self._committer.last_step_seconds > LONG_STEP_SECONDS
-        return bool(self._ledger.view.roster.requires_certificates) and (is_in_quorum or is_late or is_long)
+    async def _wait_for_commit_turn(self, version: int) -> bool:
+        """The first replica to finish the step commits it."""
 
-    def _is_overdue(self) -> bool:
-        return time.monotonic() - self._opportunity_time >= FOREIGN_RULE_TIMEOUT
+        def is_requested() -> bool:
+            return self._committer.requested_version == version
 
-    def _is_due(self, action: str, stagger_seconds: float) -> bool:
+        if not is_requested() and not await self._wait_for_turn("commit", COMMIT_STAGGER_SECONDS):
+            return False
+        return not is_requested() or self._is_due("commit", TAKEOVER_STAGGER_SECONDS, 1)
+
+    async def _wait_for_turn(self, action: str, stagger_seconds: float) -> bool:
+        """Return whether `action` is due. A change of the ledger ends the wait."""
+        if (delay := self._get_rank() * stagger_seconds - self._get_age(action)) > 0:
+            await self._ledger.changed.wait(delay + _TIMER_RESOLUTION)
+        return self._is_due(action, stagger_seconds)
+
+    def _is_due(self, action: str, stagger_seconds: float, rank_offset: int = 0) -> bool:
+        return self._get_age(action) >= (self._get_rank() + rank_offset) * stagger_seconds
+
+    def _get_age(self, action: str) -> float:
+        """Return the seconds since the first call for the next version."""
         view = self._ledger.view
-        version = view.head.version + 1
-        if self._opportunity != (opportunity := (action, version, view.seal.rule_version)):
-            self._opportunity, self._opportunity_time = opportunity, time.monotonic()
-        return time.monotonic() - self._opportunity_time >= self._get_rank() * stagger_seconds
+        key = view.head.version + 1, view.seal.rule_version
+        if action not in self._opportunities or self._opportunities[action][0] != key:
+            self._opportunities[action] = key, time.monotonic()
+        return time.monotonic() - self._opportunities[action][1]
+
+    def _is_ranked(self) -> bool:
+        return self._get_rank() < len(self._list_ranking())
 
     def _get_rank(self) -> int:
+        ranking = self._list_ranking()
+        return ranking.index(own_id) if (own_id := self._list_health()[0].member_id) in ranking else len(ranking)
+
+    def _list_ranking(self) -> list[str]:
         replicas = self._list_health()
         late_ids = {health.member_id for health in replicas[1:] if health.is_fetching_payloads}
-        ranking = [name for name in rank_replicas(replicas, self._ledger.view.head.version + 1) if name not in late_ids]
-        return ranking.index(own_id) if (own_id := replicas[0].member_id) in ranking else len(ranking)
+        return [name for name in rank_replicas(replicas, self._ledger.view.head.version + 1) if name not in late_ids]

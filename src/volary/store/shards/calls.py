@@ -6,7 +6,9 @@ is that node's own statement. A returned bundle is verified.
 
 import asyncio
 import functools
+import math
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
@@ -33,6 +35,7 @@ CALL_TIMEOUT_SECONDS = 60.0
 """Ends a response that trickles."""
 
 _MAX_ANSWER_BYTES = 64 * 1024
+_ROUND_TRIP_GROWTH = 1.02
 _PUSH_CONCURRENCY = 2
 """One connection sends while the other waits for its answer. With more, bundles would not form batches."""
 _PUSH_INTERVAL = 0.03
@@ -57,6 +60,8 @@ class NodeCalls:
         context.set_alpn_protocols([SLICE_PROTOCOL])
         self._get_members = get_members
         self._urls = urls or {}
+        self.round_trip_seconds: dict[str, float] = {}
+        """By node: the duration of the shortest recent call."""
         self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=get_chain_id)
 
     async def close(self) -> None:
@@ -79,9 +84,12 @@ class NodeCalls:
         request = Request("POST", path, append_object(bytearray(), message), server_fingerprints=member.fingerprints)
         reader = InterimReader(response_type, on_interim_answer) if on_interim_answer else None
         request.max_size, request.on_partial_body = max_size, reader.read_answers if reader else None
+        start_time = time.monotonic()
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                 body = await self._transport.send_request(url, request, stall_timeout)
+            previous_seconds = self.round_trip_seconds.get(node_id, math.inf)
+            self.round_trip_seconds[node_id] = min(time.monotonic() - start_time, _ROUND_TRIP_GROWTH * previous_seconds)
             return decode_object(body[reader.offset :] if reader else body, response_type)
         except (VolaryError, TimeoutError) as error:
             raise UnavailableError(f"{node_id} {path}: {str(error) or 'timeout'}") from error

@@ -7,14 +7,15 @@ that this replica gave them. Every slice has two workers, and a third unless tha
 import asyncio
 import contextlib
 import logging
+import math
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from volary.concurrency import Notifier
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
-from volary.protocol.placement import AGREEMENT_COUNT, create_mask, list_slices, select_covered
+from volary.protocol.placement import AGREEMENT_COUNT, COPY_COUNT, create_mask, list_slices, select_covered
 from volary.protocol.storage import HOLD_SECONDS, MAX_STEP_BYTES, OUTPUTS_PATH, STEPS_PATH, StepCall, StepProgress
 from volary.store.shards.calls import STALL_SECONDS, NodeCalls
 from volary.store.shards.step_nodes import StepNodes
@@ -28,6 +29,7 @@ MAX_OPTIONAL_COPY_COUNT = 128
 DELIVERY_SECONDS = 5.0
 """An output that has not arrived by then is also requested from another node."""
 _MAX_PROGRESS_BYTES = 4 * 2**20
+_LINK_BYTES_PER_SECOND = 125e6
 _KEEP_ALIVE_SECONDS = 2.0
 """A worker that waits for slower ones repeats its call, or its node would end the session and drop the outputs."""
 
@@ -121,10 +123,9 @@ class Rounds:
             self._lag_start_times.setdefault(index, time.monotonic())
 
     def _find_agreed_hash(self, index: int) -> str | None:
-        for name, count in Counter(self._votes[index].values()).most_common(1):
-            if count >= AGREEMENT_COUNT:
-                return name
-        return None
+        names = list(self._votes[index].values())
+        name = max(names, key=names.count, default=None)
+        return name if name and names.count(name) >= AGREEMENT_COUNT else None
 
     def _select_early_outputs(self) -> dict[str, int]:
         """Return slices by the hash of their only vote. Such a transfer overlaps the wait for the second vote."""
@@ -223,7 +224,9 @@ class Rounds:
                     await self._changed.wait(HOLD_SECONDS)
                     continue
                 self._silent_since.setdefault((node_id, mask), time.monotonic())
-                call = StepCall(mask, self._input_hashes.copy(), self._inputs[sent_count:])
+                call = StepCall(
+                    mask, self._input_hashes.copy(), self._inputs[sent_count:], self._get_small_size(node_id)
+                )
                 progress = await self._calls.call_node(
                     node_id, STEPS_PATH, call, StepProgress, STALL_SECONDS, _MAX_PROGRESS_BYTES
                 )
@@ -239,6 +242,12 @@ class Rounds:
         except UnavailableError as error:
             self._silent_since.pop((node_id, mask), None)
             self._exclude_node(node_id, str(error))
+
+    def _get_small_size(self, node_id: str) -> int | None:
+        """Outputs should come with the votes if their two spare copies take less time than another round trip."""
+        if (seconds := self._calls.round_trip_seconds.get(node_id)) is None:
+            return None
+        return math.ceil(seconds * _LINK_BYTES_PER_SECOND / (COPY_COUNT - 1) / len(self._slices))
 
     def _record_votes(self, node_id: str, mask: int, progress: StepProgress) -> None:
         if len(progress.output_hashes) != mask.bit_count():
