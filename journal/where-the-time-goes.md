@@ -129,3 +129,33 @@ with 100% of the samples on disk. That run was the fastest.
 
 The questions: where does the time go with evaluation, an aggregator and rule 9, how much does each speed change gain there, and does the store carry 250 dense updates a second with two storage nodes down?
 A 32-core machine holds about 100 such trainers, so these need separate machines.
+
+The machines are those of [the method](#method), except that the banks have 92 machines of 4 cores, with 13 to 15 trainers each. The runs last 120 s.
+
+### Commit d9a4fa80, before the speed changes
+
+Seed 6101, with a central of 0.769. **The target took 17 versions of 2.9 s: 70.5 s, of which the first 20 s are a mistake of the set-up.** The machines were still generating their data at the start time,
+so the store served from 13 s and the median trainer had its first acknowledgement at 22 s instead of 2 s. The phases are not affected, except for the maxima.
+The kernel also killed 18 trainers, because all trainers of a machine reach their peak of 1.12 GB together when they evaluate.
+
+| Phase, in seconds | 50% done | 90% done | Last done | Median | p99 | Why the last were last |
+|---|---|---|---|---|---|---|
+| Local work | -1.76 | -0.62 | -0.24 | 6.27 | 13.35 | The submit interval of 6 s ends it |
+| Encode | -1.57 | -0.49 | -0.15 | 0.14 | 2.18 | More work: 61% of the slowest tenth are attackers |
+| Upload and acknowledgement | -1.21 | -0.11 | 0.27 | 0.36 | 1.60 | Slower links, 29 Mbps at the median against 45, and attackers, whose updates are four times as large |
+| Wait for the seal | 0 | 0 | 0 | 1.17 | 3.87 | Waiting for others: the first of the K = 480 updates |
+| Step | 1.48 | 1.73 | 1.80 | 1.48 | 3.86 | Not found. Their machines were no slower |
+| Certify and commit | 2.13 | 2.13 | 2.13 | 0.22 | 0.65 | Not found |
+| Delivery of the head | 2.32 | 2.90 | 3.43 | 0.20 | 1.28 | Trainers that started late |
+| Delivery of the delta | 2.93 | 3.49 | 4.68 | 0.50 | 2.59 | Slow links, 4 Mbps at the median |
+| Apply, in the training loop | 4.68 | 6.84 | 10.81 | 1.70 | 6.68 | A paced loop loads a version only before its next steps, so no step is on an older one |
+
+| Share of the time | Cores | Main thread | Computing | On disk | Sending | Receiving | CPU lost to other tenants |
+|---|---|---|---|---|---|---|---|
+| Honest trainer | 0.10 | 4% | 18% | 1% | 3% | 7% | 8% |
+| Attacker | 0.20 | 13% | 27% | 1% | 4% | 9% | 8% |
+| Replica | 1.60 | 71% | 92% | 9% | 3% | 4% | 27% |
+| Storage node | 0.98 | 28% | 57% | 5% | 8% | 5% | 17% |
+
+An honest loop slept for 88% of the time, and an attacker waited 71% for its outcome. The machines mostly waited, for a chain of latencies: the interval is 6 s because the replicas' event loops
+are 71% busy at 170 updates a second, and a shorter one would gain nothing while seal to commit takes 2.1 s. So the step, the commit path and the loop's cost per update must all fall before the interval can.
