@@ -1,9 +1,10 @@
+import asyncio
 import time
 
 import numpy as np
 import pytest
 
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer
 from volary.trainer.submit_interval import SubmitTimer
 
@@ -56,6 +57,24 @@ def test_interval_follows_the_version_and_the_store(
     timer = start_timer(trainer_count, 24_000, min_seconds)
     timer.record_head(version, store_seconds)
     assert timer.get_due_time(0.1) == pytest.approx(expected_seconds)
+
+
+def test_store_interval_reaches_the_trainer(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.commit.pacing.STARVATION_START_SECONDS", float("inf"))
+    monkeypatch.setattr("volary.store.submit.pacer.MIN_UPDATES_PER_SECOND", 1e-3)
+    monkeypatch.setattr("volary.store.submit.pacer.compute_roster_interval", lambda *_: 4.0)
+    with (
+        run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster,
+        RecordedTrainer(cluster, min_submit_interval_seconds=0.0) as trainer,
+    ):
+        trainer.synchronize()
+        asyncio.run(wait_until(lambda: cluster.replicas[0].submissions.pacer.interval_seconds > 0))
+        trainer.flat += 1
+        start_time = time.monotonic()
+        trainer.submit()
+        trainer.flush(120)
+        assert trainer.wait_for_signal(120)
+        assert time.monotonic() - start_time >= 1
 
 
 def test_late_update_is_full_and_the_next_is_reduced_again():
