@@ -20,12 +20,12 @@ _MAX_ITERATION_FACTOR = 2.25
 _ROOT_TOLERANCE = 1e-4
 
 
-def round_operand(matrix: NDArray[np.floating[Any]], term_count: int) -> Table:
-    """Round `matrix`, so that a sum of `term_count` products with another such matrix is exact."""
+def round_operand(matrix: NDArray[np.floating[Any]], term_count: int, out: Table | None = None) -> Table:
+    """Round `matrix`, so that a sum of `term_count` products with another such matrix is exact. `out` is contiguous."""
     bit_count = (_SIGNIFICAND_BITS - (term_count - 1).bit_length()) // 2
-    if matrix.flags.f_contiguous and not matrix.flags.c_contiguous:
+    if out is None and matrix.flags.f_contiguous and not matrix.flags.c_contiguous:
         return round_operand(matrix.T, term_count).T
-    rounded = np.empty(matrix.shape)
+    rounded = np.empty(matrix.shape) if out is None else out
     _native.round_values(np.ascontiguousarray(matrix), bit_count, rounded)
     return rounded
 

@@ -1,10 +1,9 @@
 """Products with a matrix whose entries lie in several slices."""
 
 from collections.abc import Callable, Generator, Mapping, Sequence
-from typing import Any, TypeAlias, TypeVar
+from typing import TypeAlias, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import Table
 from volary.aggregation.exchange import Arrays, Reduction
@@ -18,6 +17,8 @@ Reducing: TypeAlias = Generator[Reduction, Arrays, T]
 """A computation that yields reductions and receives their results, so that many share each exchange."""
 
 _MANTISSA_BITS = 14
+_VALUES_PER_PRODUCT = 2**17
+"""Keeps the last product's result in the cache."""
 
 
 class SplitMatrix:
@@ -44,19 +45,23 @@ class SplitMatrix:
 
     def scale_and_add(self, factor: float, left: Table, right: Table) -> None:
         """Set the held entries to `factor` times themselves plus the product of the rounded `left` and `right`."""
-        for position, (part, values) in self._held_parts.items():
-            product = np.matmul(left[self._get_rows(part)], right, out=self._rounded.pop(position))
-            values *= np.float32(factor)
-            np.add(values, self._remove_padding(part, product), out=values, dtype=np.float32)
+        self._rounded.clear()
+        for part, values in self._held_parts.values():
+            rows, column_count = self._get_rows(part), self.shape[1]
+            for row in range(rows.start, rows.stop, stride := max(1, _VALUES_PER_PRODUCT // column_count)):
+                product = (left[row : min(row + stride, rows.stop)] @ right).reshape(-1)
+                start = row * column_count - part.start
+                chunk = values[max(start, 0) : start + len(product)]
+                chunk *= np.float32(factor)
+                chunk += product[max(-start, 0) :][: len(chunk)].astype(np.float32)
 
     def _sum_products(
         self, multiply_part: Callable[[slice, Table], Table], row_count: int, get_rows: Callable[[Part], slice]
     ) -> Reducing[Table]:
         def combine(partials: Sequence[Arrays]) -> Arrays:
-            products = {index: _unpack_columns(partials[index]) for index in self._parts}
-            total = np.zeros((row_count, products[min(products)].shape[1]))
+            total = np.zeros((row_count, partials[min(self._parts)][0].shape[1]))
             for index, part in self._parts.items():
-                total[get_rows(part)] += products[index]
+                total[get_rows(part)] += _unpack_columns(partials[index])
             return _pack_columns(total)
 
         partials: list[Arrays] = [[]] * self._held_count
@@ -69,13 +74,10 @@ class SplitMatrix:
 
     def _round_part(self, part: Part, values: FloatArray) -> Table:
         rows = self._get_rows(part)
-        padded = np.zeros((rows.stop - rows.start, self.shape[1]), np.float32)
-        self._remove_padding(part, padded)[:] = values
-        return round_operand(padded, max(self.shape))
-
-    def _remove_padding(self, part: Part, padded: NDArray[Any]) -> NDArray[Any]:
-        start = part.start % self.shape[1]
-        return padded.reshape(-1)[start : start + part.size]
+        padded, start = np.empty((rows.stop - rows.start) * self.shape[1]), part.start % self.shape[1]
+        padded[:start] = padded[start + part.size :] = 0
+        round_operand(values, max(self.shape), padded[start : start + part.size])
+        return padded.reshape(-1, self.shape[1])
 
 
 def find_parts(shard: Shard, tensor: int) -> dict[int, Part]:
@@ -116,7 +118,8 @@ def _advance(computation: Reducing[None], result: Arrays | None) -> Reduction | 
 def _pack_columns(table: Table) -> Arrays:
     """Return 16-bit mantissas, and an exponent for each column."""
     exponents = np.frexp(np.abs(table).max(axis=0))[1] - _MANTISSA_BITS
-    return [np.rint(table * np.ldexp(1.0, -exponents)).astype(np.int16), exponents.astype(np.int16)]
+    mantissas = table * np.ldexp(1.0, -exponents)
+    return [np.rint(mantissas, out=mantissas).astype(np.int16), exponents.astype(np.int16)]
 
 
 def _unpack_columns(packed: Arrays) -> Table:

@@ -31,31 +31,32 @@ INLINE uint32_t get_ceiling(const Block *block, const Transform *transform) {
 
 INLINE float clip_magnitude(float value, uint32_t ceiling) { return to_float(MIN(get_magnitude(value), ceiling)); }
 
-INLINE const Transform *get_transform(Batch batch, const Transform *transforms, size_t update, size_t block_index) {
-    return transforms + update * batch.tensor_count + batch.blocks[block_index].tensor;
+INLINE const Transform *get_transform(const Batch *batch, const Transform *transforms, size_t update,
+                                      size_t block_index) {
+    return transforms + update * batch->tensor_count + batch->blocks[block_index].tensor;
 }
 
-INLINE bool find_block(Batch batch, size_t update, size_t block_index, Block *block) {
-    Payload payload = batch.payloads[update];
-    size_t position = batch.positions[update * batch.block_count + block_index];
+INLINE bool find_block(const Batch *batch, size_t update, size_t block_index, Block *block) {
+    Payload payload = batch->payloads[update];
+    size_t position = batch->positions[update * batch->block_count + block_index];
     if (!position || position + TRAILER_SIZE > payload.size) return false;
     Reader reader = {payload.data + position, payload.data + payload.size - TRAILER_SIZE, 0};
-    return read_block(&reader, batch.layout, block) == STATUS_OK && block->index == batch.blocks[block_index].index;
+    return read_block(&reader, batch->layout, block) == STATUS_OK && block->index == batch->blocks[block_index].index;
 }
 
-INLINE void prefetch_block(Batch batch, size_t update, size_t block_index, size_t size) {
-    if (update >= batch.update_count) return;
-    Payload payload = batch.payloads[update];
-    size_t position = batch.positions[update * batch.block_count + block_index];
+INLINE void prefetch_block(const Batch *batch, size_t update, size_t block_index, size_t size) {
+    if (update >= batch->update_count) return;
+    Payload payload = batch->payloads[update];
+    size_t position = batch->positions[update * batch->block_count + block_index];
     for (size_t stop = MIN(position + size, payload.size); position && position < stop; position += CACHE_LINE_SIZE)
         __builtin_prefetch(payload.data + position);
 }
 
 /* A slice's blocks are not adjacent in a whole payload. Those that follow `block` probably have a similar size. */
-INLINE void prefetch_successor(Batch batch, size_t update, size_t block_index, const Block *block) {
+INLINE void prefetch_successor(const Batch *batch, size_t update, size_t block_index, const Block *block) {
     size_t size = MIN((size_t)(block->end - block->prefixes) + 2 * CACHE_LINE_SIZE, MAX_PREFETCH_SIZE);
     size_t successor = block_index + PREFETCH_BLOCK_COUNT;
-    prefetch_block(batch, update + successor / batch.block_count, successor % batch.block_count, size);
+    prefetch_block(batch, update + successor / batch->block_count, successor % batch->block_count, size);
 }
 
 /* Sums are exact in units of 2^-20 of the ceiling's power of two; blocks are then added in index order. */
@@ -81,21 +82,21 @@ typedef struct {
 } Cursor;
 
 /* Record the cursor's next block. Return false after the last block or an invalid one, with `is_valid` set. */
-INLINE bool index_block(Batch batch, Cursor *cursor, uint16_t *entry_counts, uint8_t *is_valid) {
+INLINE bool index_block(const Batch *batch, Cursor *cursor, uint16_t *entry_counts, uint8_t *is_valid) {
     const uint8_t *start = cursor->reader.position;
     if (start == cursor->reader.end) {
         is_valid[cursor->update] = cursor->entry_count == load_word(start);
         return false;
     }
     Block block;
-    if (read_block(&cursor->reader, batch.layout, &block)) return false;
+    if (read_block(&cursor->reader, batch->layout, &block)) return false;
     __builtin_prefetch(block.end);
     __builtin_prefetch(block.end + BLOCK_HEADER_SIZE);
     size_t index = cursor->block_index;
-    while (index < batch.block_count && batch.blocks[index].index < block.index) index++;
-    if (index == batch.block_count || batch.blocks[index].index != block.index) return false;
-    size_t cell = cursor->update * batch.block_count + index;
-    batch.positions[cell] = (uint32_t)(start - batch.payloads[cursor->update].data);
+    while (index < batch->block_count && batch->blocks[index].index < block.index) index++;
+    if (index == batch->block_count || batch->blocks[index].index != block.index) return false;
+    size_t cell = cursor->update * batch->block_count + index;
+    batch->positions[cell] = (uint32_t)(start - batch->payloads[cursor->update].data);
     entry_counts[cell] = (uint16_t)block.count;
     cursor->block_index = index + 1;
     cursor->entry_count += block.count;
@@ -104,12 +105,12 @@ INLINE bool index_block(Batch batch, Cursor *cursor, uint16_t *entry_counts, uin
 
 /* Each header gives the address of the next, so several payloads are read in turn to overlap their cache misses.
  * The results of an invalid update are incomplete, here and in scan_updates. */
-void index_updates(Batch batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid) {
+void index_updates(const Batch *batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid) {
     enum { CURSOR_COUNT = 16 };
     Cursor cursors[CURSOR_COUNT];
-    for (size_t update = batch.start, count = 0; update < batch.stop || count;) {
-        for (; update < batch.stop && count < CURSOR_COUNT; update++) {
-            Payload payload = batch.payloads[update];
+    for (size_t update = batch->start, count = 0; update < batch->stop || count;) {
+        for (; update < batch->stop && count < CURSOR_COUNT; update++) {
+            Payload payload = batch->payloads[update];
             is_valid[update] = false;
             if (payload.size >= HEADER_SIZE + TRAILER_SIZE && payload.size <= UINT32_MAX &&
                 !memcmp(payload.data, header, HEADER_SIZE))
@@ -130,17 +131,17 @@ INLINE void mark_spans(const uint32_t *offsets, size_t count, uint8_t *marks) {
 }
 
 /* In each block with `is_marked`, this sets `marks`, which is [block][span], for the spans that have an entry. */
-DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid,
+DISPATCHED void scan_updates(const Batch *batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid,
                              const uint8_t *is_marked, uint8_t *marks) {
-    for (size_t update = batch.start; update < batch.stop; update++)
-        for (size_t index = 0; index < batch.block_count && is_valid[update]; index++) {
+    for (size_t update = batch->start; update < batch->stop; update++)
+        for (size_t index = 0; index < batch->block_count && is_valid[update]; index++) {
             Block block;
             if (!find_block(batch, update, index, &block)) continue;
             prefetch_successor(batch, update, index, &block);
             is_valid[update] = decode_entries(&block, &workspace->entries) == STATUS_OK;
             if (!is_valid[update]) break;
-            Statistics *row = statistics + update * batch.tensor_count;
-            measure_block(&block, block.top, workspace->entries.values, row + batch.blocks[index].tensor);
+            Statistics *row = statistics + update * batch->tensor_count;
+            measure_block(&block, block.top, workspace->entries.values, row + batch->blocks[index].tensor);
             if (is_marked[index])
                 mark_spans(workspace->entries.offsets, block.count, marks + index * BLOCK_SPAN_COUNT);
         }
@@ -152,11 +153,11 @@ typedef struct {
     size_t count, length;
 } Runs;
 
-INLINE Runs get_runs(Batch batch, size_t block_index) {
-    size_t length = get_block_length(batch, block_index), start = batch.blocks[block_index].value_offset;
-    size_t size = batch.spans ? get_value_stop(batch, block_index) - start : length;
+INLINE Runs get_runs(const Batch *batch, size_t block_index) {
+    size_t length = get_block_length(batch, block_index), start = batch->blocks[block_index].value_offset;
+    size_t size = batch->spans ? get_value_stop(batch, block_index) - start : length;
     return size >= length ? (Runs){NULL, 1, length}
-                          : (Runs){batch.spans + start / SPAN_SIZE, size / SPAN_SIZE, SPAN_SIZE};
+                          : (Runs){batch->spans + start / SPAN_SIZE, size / SPAN_SIZE, SPAN_SIZE};
 }
 
 INLINE size_t get_run_start(Runs runs, size_t run) {
@@ -174,16 +175,17 @@ INLINE bool convert_offsets(Runs runs, uint32_t *offsets, size_t count) {
 }
 
 /* Write the `count` entries of all updates, by update. */
-DISPATCHED Status decode_updates(Batch batch, Workspace *workspace, uint32_t *indices, float *values, size_t count) {
-    for (size_t update = batch.start; update < batch.stop; update++)
-        for (size_t index = 0; index < batch.block_count; index++) {
+DISPATCHED Status decode_updates(const Batch *batch, Workspace *workspace, uint32_t *indices, float *values,
+                                 size_t count) {
+    for (size_t update = batch->start; update < batch->stop; update++)
+        for (size_t index = 0; index < batch->block_count; index++) {
             Block block;
             if (!find_block(batch, update, index, &block)) continue;
             if (block.count > count || decode_entries(&block, &workspace->entries)) return STATUS_MALFORMED;
             if (!convert_offsets(get_runs(batch, index), workspace->entries.offsets, block.count))
                 return STATUS_MALFORMED;
             for (size_t i = 0; i < block.count; i++)
-                indices[i] = batch.blocks[index].value_offset + workspace->entries.offsets[i];
+                indices[i] = batch->blocks[index].value_offset + workspace->entries.offsets[i];
             memcpy(values, workspace->entries.values, block.count * sizeof *values);
             indices += block.count;
             values += block.count;
@@ -192,10 +194,10 @@ DISPATCHED Status decode_updates(Batch batch, Workspace *workspace, uint32_t *in
     return count ? STATUS_MALFORMED : STATUS_OK;
 }
 
-DISPATCHED void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms,
+DISPATCHED void measure_updates(const Batch *batch, Workspace *workspace, const Transform *transforms,
                                 Statistics *statistics) {
-    for (size_t update = batch.start; update < batch.stop; update++)
-        for (size_t index = 0; index < batch.block_count; index++) {
+    for (size_t update = batch->start; update < batch->stop; update++)
+        for (size_t index = 0; index < batch->block_count; index++) {
             const Transform *transform = get_transform(batch, transforms, update, index);
             Block block;
             if (!(transform->scale > 0) || !find_block(batch, update, index, &block)) continue;
@@ -242,17 +244,20 @@ INLINE double write_sketch(const uint32_t *sums, size_t width, int16_t *row, int
     for (size_t i = 0; i < width; i++) squares += (uint64_t)((int64_t)(int32_t)sums[i] * (int32_t)sums[i]);
     double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
     float factor = (float)(1 / unit), rounder = 0x1.8p23f;
-    for (size_t i = 0; i < width; i++) row[i] = (int16_t)((float)(int32_t)sums[i] * factor + rounder - rounder);
     int32_t row_squares = 0;
-    for (size_t i = 0; i < width; i++) row_squares += row[i] * row[i];
+    for (size_t i = 0; i < width; i++) {
+        int16_t entry = (int16_t)((float)(int32_t)sums[i] * factor + rounder - rounder);
+        row[i] = entry;
+        row_squares += entry * entry;
+    }
     *squared_norm = row_squares;
     return unit;
 }
 
-INLINE void sketch_update(Batch batch, size_t update, Workspace *workspace, const Transform *transforms,
+INLINE void sketch_update(const Batch *batch, size_t update, Workspace *workspace, const Transform *transforms,
                           const Sketches *sketches) {
     memset(workspace->sketch_sums, 0, sketches->total_width * sizeof *workspace->sketch_sums);
-    for (size_t index = 0; index < batch.block_count; index++) {
+    for (size_t index = 0; index < batch->block_count; index++) {
         const Transform *transform = get_transform(batch, transforms, update, index);
         Block block;
         if (!find_block(batch, update, index, &block)) continue;
@@ -260,19 +265,20 @@ INLINE void sketch_update(Batch batch, size_t update, Workspace *workspace, cons
         uint32_t ceiling = get_ceiling(&block, transform), *sums = workspace->sketch_sums;
         if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
         for (size_t i = 0; i < sketches->count; sums += sketches->hashes[i++].width)
-            sketch_block(&workspace->entries, block.count, batch.layout.offsets[block.index], ceiling,
+            sketch_block(&workspace->entries, block.count, batch->layout.offsets[block.index], ceiling,
                          (float)transform->scale, sketches->hashes[i], sums);
     }
 }
 
 /* The caller scales each update to an absolute sum of at most 2^30. */
-DISPATCHED void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches) {
-    for (size_t update = batch.start; update < batch.stop; update++) {
+DISPATCHED void sketch_updates(const Batch *batch, Workspace *workspace, const Transform *transforms,
+                               Sketches sketches) {
+    for (size_t update = batch->start; update < batch->stop; update++) {
         sketch_update(batch, update, workspace, transforms, &sketches);
         for (size_t i = 0, first_column = 0; i < sketches.count; first_column += sketches.hashes[i++].width) {
             size_t width = sketches.hashes[i].width;
-            int16_t *row = sketches.rows + first_column * batch.update_count + update * width;
-            size_t cell = i * batch.update_count + update;
+            int16_t *row = sketches.rows + first_column * batch->update_count + update * width;
+            size_t cell = i * batch->update_count + update;
             sketches.units[cell] =
                 write_sketch(workspace->sketch_sums + first_column, width, row, sketches.squared_norms + cell);
         }
@@ -287,12 +293,12 @@ typedef struct {
 
 /* Return how many updates contribute to the block, and in `*unit` a power of two such that no sum exceeds 2^30 units.
  */
-INLINE size_t find_contributions(Batch batch, size_t block_index, const Transform *transforms,
+INLINE size_t find_contributions(const Batch *batch, size_t block_index, const Transform *transforms,
                                  Contribution *contributions, double *unit) {
     size_t count = 0;
     uint32_t ceiling;
     double bound = 0x1p-70;
-    for (size_t update = 0; update < batch.update_count; update++) {
+    for (size_t update = 0; update < batch->update_count; update++) {
         prefetch_block(batch, update + 8, block_index, CACHE_LINE_SIZE);
         Contribution *next = contributions + count;
         next->transform = get_transform(batch, transforms, update, block_index);
@@ -378,16 +384,16 @@ INLINE void write_quotients(Workspace *workspace, size_t start, size_t length, b
 }
 
 /* `merged` must be zero on entry. `floors` is indexed by tensor. */
-DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
-                                float *merged) {
-    Contribution *contributions = malloc((batch.update_count + 1) * sizeof *contributions);
+DISPATCHED Status merge_updates(const Batch *batch, Workspace *workspace, const Transform *transforms,
+                                const double *floors, float *merged) {
+    Contribution *contributions = malloc((batch->update_count + 1) * sizeof *contributions);
     if (!contributions) return STATUS_NO_MEMORY;
-    double unit, count_unit = round_up_to_power((double)batch.update_count) * 0x1p-30;
+    double unit, count_unit = round_up_to_power((double)batch->update_count) * 0x1p-30;
     memset(workspace->merge_sums, 0, sizeof workspace->merge_sums);
-    for (size_t index = batch.start; index < batch.stop; index++) {
+    for (size_t index = batch->start; index < batch->stop; index++) {
         size_t count = find_contributions(batch, index, transforms, contributions, &unit);
         if (!count) continue;
-        double floor = floors[batch.blocks[index].tensor];
+        double floor = floors[batch->blocks[index].tensor];
         bool is_counting = can_exceed_floor(contributions, count, count_unit, floor);
         for (size_t i = 0; i < count; i++) {
             if (i + 2 < count) prefetch_streams(&contributions[i + 2].block);
@@ -399,7 +405,7 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
         }
         Quotient quotient = {(float)MIN(unit, 0x1p50), (float)count_unit, (float)MAX(floor, 0x1p-20)};
         Runs runs = get_runs(batch, index);
-        float *values = merged + batch.blocks[index].value_offset;
+        float *values = merged + batch->blocks[index].value_offset;
         if (!runs.spans) write_quotients(workspace, 0, runs.length, is_counting, quotient, values);
         for (size_t run = 0; runs.spans && run < runs.count; run++, values += SPAN_SIZE)
             write_quotients(workspace, get_run_start(runs, run), SPAN_SIZE, is_counting, quotient, values);
@@ -409,7 +415,7 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
 }
 
 /* Return whether the update has entries in the block. */
-INLINE bool add_extremes(Batch batch, size_t update, size_t block_index, const Transform *transform,
+INLINE bool add_extremes(const Batch *batch, size_t update, size_t block_index, const Transform *transform,
                          Workspace *workspace) {
     Block block;
     if (!(transform->scale > 0) || !find_block(batch, update, block_index, &block)) return false;
@@ -437,11 +443,11 @@ INLINE void complete_group(Workspace *workspace, Runs runs) {
 }
 
 /* Sum the extremes of each group, which is an update's index modulo `group_count`. Return whether any has entries. */
-INLINE bool find_extremes(Batch batch, size_t block_index, const Transform *transforms, uint32_t group_count,
+INLINE bool find_extremes(const Batch *batch, size_t block_index, const Transform *transforms, uint32_t group_count,
                           Workspace *workspace) {
     bool has_entries = false;
     for (size_t group = 0; group < group_count; group++) {
-        for (size_t update = group; update < batch.update_count; update += group_count) {
+        for (size_t update = group; update < batch->update_count; update += group_count) {
             prefetch_block(batch, update + 2 * (size_t)group_count, block_index, MAX_PREFETCH_SIZE);
             const Transform *transform = get_transform(batch, transforms, update, block_index);
             has_entries |= add_extremes(batch, update, block_index, transform, workspace);
@@ -452,13 +458,13 @@ INLINE bool find_extremes(Batch batch, size_t block_index, const Transform *tran
 }
 
 /* Blocks to which no update contributes stay unchanged. `bounds` is indexed by tensor. */
-DISPATCHED void clip_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
+DISPATCHED void clip_rare_entries(const Batch *batch, Workspace *workspace, const Transform *transforms,
                                   uint32_t max_contributor_count, uint32_t group_count, const RareEntryBound *bounds,
                                   float *merged) {
     memset(workspace->extremes, 0, sizeof workspace->extremes);
-    for (size_t index = batch.start; index < batch.stop; index++) {
-        RareEntryBound bound = bounds[batch.blocks[index].tensor];
-        float *values = merged + batch.blocks[index].value_offset;
+    for (size_t index = batch->start; index < batch->stop; index++) {
+        RareEntryBound bound = bounds[batch->blocks[index].tensor];
+        float *values = merged + batch->blocks[index].value_offset;
         Runs runs = get_runs(batch, index);
         if (find_peak(values, runs.count * runs.length) + bound.max_extreme < bound.max_deviation) continue;
         if (!find_extremes(batch, index, transforms, group_count, workspace)) continue;

@@ -31,15 +31,15 @@ typedef struct {
     size_t span_count;
 } Batch;
 
-INLINE size_t get_block_length(Batch batch, size_t block_index) {
-    const uint32_t *offsets = batch.layout.offsets + batch.blocks[block_index].index;
+INLINE size_t get_block_length(const Batch *batch, size_t block_index) {
+    const uint32_t *offsets = batch->layout.offsets + batch->blocks[block_index].index;
     return offsets[1] - offsets[0];
 }
 
-/* Requires `batch.spans`. */
-INLINE size_t get_value_stop(Batch batch, size_t block_index) {
-    return block_index + 1 < batch.block_count ? batch.blocks[block_index + 1].value_offset
-                                               : batch.span_count * SPAN_SIZE;
+/* Requires `batch->spans`. */
+INLINE size_t get_value_stop(const Batch *batch, size_t block_index) {
+    return block_index + 1 < batch->block_count ? batch->blocks[block_index + 1].value_offset
+                                               : batch->span_count * SPAN_SIZE;
 }
 
 /* How one tensor of one update enters a kernel: as scale * clip(value, -limit, limit). */
@@ -87,15 +87,16 @@ typedef struct {
     int32_t *squared_norms; /* [hash][update], of the rows */
 } Sketches;
 
-void index_updates(Batch batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid);
-Status decode_updates(Batch batch, Workspace *workspace, uint32_t *indices, float *values, size_t count);
-void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid,
+void index_updates(const Batch *batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid);
+Status decode_updates(const Batch *batch, Workspace *workspace, uint32_t *indices, float *values, size_t count);
+void scan_updates(const Batch *batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid,
                   const uint8_t *is_marked, uint8_t *marks);
-void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms, Statistics *statistics);
-void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
-Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
+void measure_updates(const Batch *batch, Workspace *workspace, const Transform *transforms, Statistics *statistics);
+void sketch_updates(const Batch *batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
+Status merge_updates(const Batch *batch, Workspace *workspace, const Transform *transforms, const double *floors,
                      float *merged);
-void clip_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms, uint32_t max_contributor_count,
-                       uint32_t group_count, const RareEntryBound *bounds, float *merged);
+void clip_rare_entries(const Batch *batch, Workspace *workspace, const Transform *transforms,
+                       uint32_t max_contributor_count, uint32_t group_count, const RareEntryBound *bounds,
+                       float *merged);
 
 #endif

@@ -23,21 +23,22 @@ static void release_batch(BoundBatch *bound) {
 #define BOUND_BATCH(name) __attribute__((cleanup(release_batch))) BoundBatch name = {0}
 
 static bool is_consistent(const BoundBatch *bound) {
-    Batch batch = bound->batch;
-    bool is_valid =
-        is_block_layout(bound->offsets) && LENGTH(bound->positions, uint32_t) == batch.update_count * batch.block_count;
-    for (size_t index = 0; index < batch.block_count; index++)
-        is_valid &= batch.blocks[index].index < batch.layout.count && batch.blocks[index].tensor < batch.tensor_count;
-    for (size_t index = 0; batch.spans && index < batch.block_count; index++)
-        is_valid &= batch.blocks[index].value_offset <= get_value_stop(batch, index);
+    const Batch *batch = &bound->batch;
+    bool is_valid = is_block_layout(bound->offsets) &&
+                    LENGTH(bound->positions, uint32_t) == batch->update_count * batch->block_count;
+    for (size_t index = 0; index < batch->block_count; index++)
+        is_valid &=
+            batch->blocks[index].index < batch->layout.count && batch->blocks[index].tensor < batch->tensor_count;
+    for (size_t index = 0; batch->spans && index < batch->block_count; index++)
+        is_valid &= batch->blocks[index].value_offset <= get_value_stop(batch, index);
     return is_valid;
 }
 
-static bool holds_blocks(Batch batch, Py_buffer values) {
-    bool is_valid = batch.stop <= batch.block_count;
-    if (batch.spans) return is_valid && batch.span_count * SPAN_SIZE == LENGTH(values, float);
-    for (size_t index = 0; index < batch.block_count; index++)
-        is_valid &= batch.blocks[index].value_offset + get_block_length(batch, index) <= LENGTH(values, float);
+static bool holds_blocks(const Batch *batch, Py_buffer values) {
+    bool is_valid = batch->stop <= batch->block_count;
+    if (batch->spans) return is_valid && batch->span_count * SPAN_SIZE == LENGTH(values, float);
+    for (size_t index = 0; index < batch->block_count; index++)
+        is_valid &= batch->blocks[index].value_offset + get_block_length(batch, index) <= LENGTH(values, float);
     return is_valid;
 }
 
@@ -84,7 +85,7 @@ static PyObject *call_index_updates(PyObject *module, PyObject *arguments) {
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(is_valid, uint8_t) == bound.batch.update_count);
     REQUIRE(LENGTH(entry_counts, uint16_t) == LENGTH(bound.positions, uint32_t) && header.len == HEADER_SIZE);
     Py_BEGIN_ALLOW_THREADS
-    index_updates(bound.batch, header.buf, entry_counts.buf, is_valid.buf);
+    index_updates(&bound.batch, header.buf, entry_counts.buf, is_valid.buf);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
@@ -97,7 +98,7 @@ static PyObject *call_decode_updates(PyObject *module, PyObject *arguments) {
     REQUIRE(bound.batch.stop <= bound.batch.update_count && indices.len == values.len);
     Status status;
     RUN_WITH_SCRATCH(Workspace,
-                     status = decode_updates(bound.batch, scratch, indices.buf, values.buf, LENGTH(values, float)));
+                     status = decode_updates(&bound.batch, scratch, indices.buf, values.buf, LENGTH(values, float)));
     REQUIRE(status == STATUS_OK);
     Py_RETURN_NONE;
 }
@@ -114,7 +115,7 @@ static PyObject *call_scan_updates(PyObject *module, PyObject *arguments) {
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(is_valid, uint8_t) == bound.batch.update_count);
     REQUIRE(LENGTH(statistics, Statistics) == bound.table_size);
     RUN_WITH_SCRATCH(Workspace,
-                     scan_updates(bound.batch, scratch, statistics.buf, is_valid.buf, is_marked.buf, marks.buf));
+                     scan_updates(&bound.batch, scratch, statistics.buf, is_valid.buf, is_marked.buf, marks.buf));
     Py_RETURN_NONE;
 }
 
@@ -125,7 +126,7 @@ static PyObject *call_measure_updates(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "O&y*w*", convert_batch, &bound, &transforms, &statistics)) return NULL;
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
     REQUIRE(LENGTH(statistics, Statistics) == bound.table_size);
-    RUN_WITH_SCRATCH(Workspace, measure_updates(bound.batch, scratch, transforms.buf, statistics.buf));
+    RUN_WITH_SCRATCH(Workspace, measure_updates(&bound.batch, scratch, transforms.buf, statistics.buf));
     Py_RETURN_NONE;
 }
 
@@ -150,7 +151,7 @@ static PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
         sketches.total_width += hash.width;
     }
     REQUIRE(LENGTH(rows, int16_t) == sketches.total_width * bound.batch.update_count);
-    RUN_WITH_SCRATCH(Workspace, sketch_updates(bound.batch, scratch, transforms.buf, sketches));
+    RUN_WITH_SCRATCH(Workspace, sketch_updates(&bound.batch, scratch, transforms.buf, sketches));
     Py_RETURN_NONE;
 }
 
@@ -160,10 +161,10 @@ static PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     BUFFER(floors);
     BUFFER(merged);
     if (!PyArg_ParseTuple(arguments, "O&y*y*w*", convert_batch, &bound, &transforms, &floors, &merged)) return NULL;
-    REQUIRE(holds_blocks(bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
+    REQUIRE(holds_blocks(&bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
     REQUIRE(LENGTH(floors, double) == bound.batch.tensor_count);
     Status status;
-    RUN_WITH_SCRATCH(Workspace, status = merge_updates(bound.batch, scratch, transforms.buf, floors.buf, merged.buf));
+    RUN_WITH_SCRATCH(Workspace, status = merge_updates(&bound.batch, scratch, transforms.buf, floors.buf, merged.buf));
     if (status) return PyErr_NoMemory();
     Py_RETURN_NONE;
 }
@@ -178,8 +179,8 @@ static PyObject *call_clip_rare_entries(PyObject *module, PyObject *arguments) {
                           &bounds, &merged))
         return NULL;
     REQUIRE(group_count > 0 && LENGTH(bounds, RareEntryBound) == bound.batch.tensor_count);
-    REQUIRE(holds_blocks(bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
-    RUN_WITH_SCRATCH(Workspace, clip_rare_entries(bound.batch, scratch, transforms.buf, max_count, group_count,
+    REQUIRE(holds_blocks(&bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
+    RUN_WITH_SCRATCH(Workspace, clip_rare_entries(&bound.batch, scratch, transforms.buf, max_count, group_count,
                                                   bounds.buf, merged.buf));
     Py_RETURN_NONE;
 }

@@ -74,6 +74,7 @@ typedef struct {
 typedef struct {
     uint32_t index, length, count, prefix_bit_count, order, value_width, top, step;
     const uint8_t *prefixes, *suffixes, *codes, *end;
+    const uint8_t *payload_end; /* the limit of a decoder's loads */
 } Block;
 
 typedef struct {

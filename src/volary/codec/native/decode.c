@@ -34,6 +34,7 @@ Status read_block(Reader *reader, BlockLayout layout, Block *block) {
     block->suffixes = block->prefixes + prefix_size;
     block->codes = block->suffixes + suffix_size;
     block->end = reader->position += size;
+    block->payload_end = reader->end + TRAILER_SIZE;
     reader->min_block_index = block->index + 1;
     return STATUS_OK;
 }

@@ -10,7 +10,7 @@ AVX512 INLINE __m512i get_lane_indices(void) {
 /* Load the 32 bytes at `bytes`, with zeros for those from `end` on. */
 AVX512 INLINE __m512i load_window(const uint8_t *bytes, const uint8_t *end) {
     if (__builtin_expect(end - bytes >= 32, 1)) return _mm512_zextsi256_si512(_mm256_loadu_si256((const void *)bytes));
-    return _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, (unsigned)(end - bytes)), bytes);
+    return _mm512_zextsi256_si512(_mm256_maskz_loadu_epi8(_bzhi_u32(UINT32_MAX, (unsigned)(end - bytes)), bytes));
 }
 
 /* Return, in each lane, at least 25 bits of `window` from that lane's bit position. */
@@ -51,7 +51,7 @@ AVX512 static Status decode_offsets_avx512(const Block *block, uint32_t *restric
     uint32_t count = find_prefix_ends_avx512(block, ends), order = block->order;
     if (count != block->count || ends[count] != block->prefix_bit_count) return STATUS_MALFORMED;
 
-    const uint8_t *suffixes = block->suffixes, *end = block->end + TRAILER_SIZE;
+    const uint8_t *suffixes = block->suffixes, *end = block->payload_end;
     __m512i one = _mm512_set1_epi32(1), bias = _mm512_set1_epi32((1 << order) - 1);
     __m512i width_bias = _mm512_set1_epi32((int)order - 1),
             lane_bits = _mm512_mullo_epi32(get_lane_indices(), width_bias);
@@ -79,7 +79,7 @@ AVX512 static Status decode_offsets_avx512(const Block *block, uint32_t *restric
 }
 
 AVX512 static void decode_values_avx512(const Block *block, float *restrict values) {
-    const uint8_t *codes = block->codes, *end = block->end + TRAILER_SIZE;
+    const uint8_t *codes = block->codes, *end = block->payload_end;
     uint32_t width = block->value_width, count = block->count;
     __m512i first_bits = _mm512_mullo_epi32(get_lane_indices(), _mm512_set1_epi32((int)width));
     __m512i level_mask = _mm512_set1_epi32((1 << (width - 1)) - 1);
