@@ -5,6 +5,7 @@ Messages on its standard input and output are stored objects behind a length pre
 
 import asyncio
 import contextlib
+import os
 import signal
 import socket
 import sys
@@ -20,6 +21,8 @@ from volary.protocol.encoding import append_object, decode_object
 T = TypeVar("T")
 
 _LENGTH_SIZE = 4
+_ALLOCATOR_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**29)}
+"""Makes glibc keep a step's memory for the next one. Fresh pages cost a fifth of its time (journal/step-speed.md)."""
 
 
 class StepEndedError(Exception):
@@ -49,7 +52,10 @@ class ChildProcess:
         with child_channel, contextlib.ExitStack() as stack:
             stack.enter_context(channel)
             descriptor, command = child_channel.fileno(), (sys.executable, "-P", "-m", module, *arguments)
-            process = await asyncio.create_subprocess_exec(*command, stdin=descriptor, stdout=descriptor)
+            environment = _ALLOCATOR_SETTINGS | dict(os.environ)
+            process = await asyncio.create_subprocess_exec(
+                *command, stdin=descriptor, stdout=descriptor, env=environment
+            )
             stack.pop_all()
         return cls(process, channel)
 
