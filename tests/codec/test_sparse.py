@@ -19,6 +19,7 @@ from volary.codec.sparse import (
     get_max_payload_size,
     validate_payload,
 )
+from volary.codec.state_blocks import encode_body, measure_body
 from volary.protocol.errors import InputError, IntegrityError
 
 SEEDED = settings(max_examples=60, deadline=None, derandomize=True, database=None)
@@ -183,3 +184,12 @@ def test_largest_delta_keeps_the_largest_model_finite():
     apply_delta(LAYOUT, model, delta := encode_delta(LAYOUT, model, 10**6))
     assert (decode_sparse(LAYOUT, delta)[1] == 2.0**32).all()
     assert np.isfinite(model).all()
+
+
+@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+@pytest.mark.parametrize("entry_count", [0, 1, 500, LAYOUT.size])
+def test_measured_size_is_that_of_the_encoding(distribution, entry_count):
+    values = DISTRIBUTIONS[distribution](np.random.default_rng(0), LAYOUT.size).astype(np.float32)
+    selection = select_largest([Segment(values)], entry_count)
+    for precision in [(3, 5), (3, 6), (16, 6)]:
+        assert measure_body(LAYOUT, selection, *precision) == len(encode_body(LAYOUT, selection, *precision))

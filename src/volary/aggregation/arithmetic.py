@@ -4,6 +4,7 @@ The rules use only these, sorting, and elementwise +, -, *, / and sqrt, which IE
 `np.exp` and `**` depend on the instruction set and the library version.
 """
 
+import math
 from typing import TypeAlias
 
 import numpy as np
@@ -16,13 +17,18 @@ Table: TypeAlias = NDArray[np.float64]
 
 def sum_in_order(values: Table, axis: int = -1) -> Table:
     """Add from the first index to the last."""
-    return np.asarray(np.cumsum(values, axis=axis).take(-1, axis=axis))
+    values = np.ascontiguousarray(values, np.float64)
+    term_count, *inner_shape = values.shape[axis:]
+    sums = np.empty((*values.shape[:axis], *inner_shape))
+    _native.sum_in_order(values, term_count, math.prod(inner_shape), sums)
+    return sums
 
 
 def divide_or_zero(numerators: ArrayLike, denominators: ArrayLike) -> Table:
     """Return 0 where the denominator is not positive."""
-    dividends, divisors = np.broadcast_arrays(np.asarray(numerators, np.float64), np.asarray(denominators, np.float64))
-    quotients: Table = np.divide(dividends, divisors, out=np.zeros(dividends.shape), where=divisors > 0)
+    dividends, divisors = np.asarray(numerators, np.float64), np.asarray(denominators, np.float64)
+    quotients = np.zeros(np.broadcast(dividends, divisors).shape)
+    np.divide(dividends, divisors, out=quotients, where=divisors > 0)
     return quotients
 
 

@@ -98,6 +98,11 @@ def encode_body(
 ) -> bytes:
     """Return the blocks and the trailer."""
 
+def measure_body(
+    block_offsets: _Indices, indices: _Indices, values: _Floats, min_width: int, range_width: int, /
+) -> int:
+    """Return the length of `encode_body`'s result."""
+
 def index_updates(batch: _Batch, header: bytes, entry_counts: NDArray[np.uint16], is_valid: _Flags, /) -> None:
     """Read the block headers of updates start to stop, and fill their rows of positions, entry_counts and is_valid."""
 
@@ -142,6 +147,7 @@ def add_cosines(cosines: _Rows, left_factors: _Floats, right_factors: _Floats, s
 def sum_rows(
     rows: _Rows, coefficients: NDArray[np.int32], groups: _Indices, width: int, sums: NDArray[np.int64], /
 ) -> None: ...
+def sum_in_order(values: _Table, term_count: int, inner_count: int, sums: _Table, /) -> None: ...
 def round_values(values: _Floats | _Table, bit_count: int, rounded: _Table, /) -> None: ...
 def measure_chunks(values: _Floats, chunks: _Indices, sums: _Table, /) -> None:
     """For each row (start, stop, term_count) of `chunks`, write the absolute sum and the squared norm."""

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from volary.codec import _native
 from volary.codec.layout import FINGERPRINT_SIZE, FloatArray, Layout
 from volary.codec.selection import Segment, Selection, select_largest, select_update_entries
-from volary.codec.state_blocks import encode_body
+from volary.codec.state_blocks import encode_body, measure_body
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 
@@ -120,15 +120,14 @@ def encode_selected_delta(layout: Layout, selection: Selection, byte_budget: int
     if byte_budget < _EMPTY_SIZE:
         return b""
     min_width = _WIDE_PRECISION.min_width
-    delta = _encode_selection(layout, selection, _WIDE_PRECISION)
-    if len(delta) > byte_budget:
-        return _shrink_payload(layout, selection, _WIDE_PRECISION, delta, byte_budget)
-    spare_width = 8 * (byte_budget - len(delta)) // max(1, len(selection.indices))
+    size = _measure_selection(layout, selection, _WIDE_PRECISION)
+    if size > byte_budget:
+        return _encode_largest(layout, selection, _WIDE_PRECISION, size, byte_budget)
+    spare_width = 8 * (byte_budget - size) // max(1, len(selection.indices))
     for width in range(min(_MAX_VALUE_WIDTH, _WIDE_PRECISION.range_width + spare_width), min_width, -1):
-        finer_delta = _encode_selection(layout, selection, _WIDE_PRECISION._replace(min_width=width))
-        if len(finer_delta) <= byte_budget:
-            return finer_delta
-    return delta
+        if _measure_selection(layout, selection, precision := _WIDE_PRECISION._replace(min_width=width)) <= byte_budget:
+            return _encode_selection(layout, selection, precision)
+    return _encode_selection(layout, selection, _WIDE_PRECISION)
 
 
 def validate_payload(layout: Layout, payload: Buffer) -> None:
@@ -227,29 +226,33 @@ def _encode_update_entries(layout: Layout, selection: Selection, density: float)
         precision = _DENSE_PRECISION
     else:
         precision = _WIDE_PRECISION if limit == MIN_ENTRY_LIMIT else _NARROW_PRECISION
-    payload = _encode_selection(layout, selection, precision)
-    return _shrink_payload(layout, selection, precision, payload, get_max_payload_size(layout, density))
+    payload, max_size = _encode_selection(layout, selection, precision), get_max_payload_size(layout, density)
+    return (
+        payload if len(payload) <= max_size else _encode_largest(layout, selection, precision, len(payload), max_size)
+    )
 
 
 def _encode_selection(layout: Layout, selection: Selection, precision: _Precision) -> bytes:
     return _add_header(layout, encode_body(layout, selection, *precision))
 
 
+def _measure_selection(layout: Layout, selection: Selection, precision: _Precision) -> int:
+    return _HEADER_SIZE + measure_body(layout, selection, *precision)
+
+
 def _add_header(layout: Layout, *parts: Buffer) -> bytes:
     return b"".join((bytes([FORMAT_VERSION]), layout.fingerprint, *parts))
 
 
-def _shrink_payload(
-    layout: Layout, selection: Selection, precision: _Precision, payload: bytes, byte_budget: int
-) -> bytes:
-    """Drop the smallest entries of `selection`, which `payload` encodes, until their encoding fits `byte_budget`.
+def _encode_largest(layout: Layout, selection: Selection, precision: _Precision, size: int, byte_budget: int) -> bytes:
+    """Drop the smallest entries of `selection`, whose encoding has `size` bytes, until it fits `byte_budget`.
 
     Each round aims twice as far below the budget as the last, which bounds the number of rounds for any input.
     """
     margin_divisor = 512
-    while len(payload) > byte_budget:
-        limit = len(selection.indices) * (byte_budget - _EMPTY_SIZE) // (len(payload) - _EMPTY_SIZE)
+    while size > byte_budget:
+        limit = len(selection.indices) * (byte_budget - _EMPTY_SIZE) // (size - _EMPTY_SIZE)
         selection = selection.retain_largest(limit - limit // margin_divisor)
         margin_divisor = max(2, margin_divisor // 2)
-        payload = _encode_selection(layout, selection, precision)
-    return payload
+        size = _measure_selection(layout, selection, precision)
+    return _encode_selection(layout, selection, precision)

@@ -45,6 +45,13 @@ def encode_body(layout: Layout, selection: Selection, min_width: int, range_widt
     return b"".join([*(body[:-_COUNT_SIZE] for body in bodies), entry_count.to_bytes(_COUNT_SIZE, "little")])
 
 
+def measure_body(layout: Layout, selection: Selection, min_width: int, range_width: int) -> int:
+    """Return the length of `encode_body`'s result."""
+    if layout.is_state.any():
+        return len(encode_body(layout, selection, min_width, range_width))
+    return _native.measure_body(layout.block_offsets, *selection, min_width, range_width)
+
+
 def _encode_wide_block(layout: Layout, block: Selection, min_width: int) -> bytes:
     bits = block.values.view(np.uint32)
     magnitudes = np.minimum(bits % _SIGN_BIT, _MAX_MAGNITUDE)

@@ -117,7 +117,7 @@ static PyObject *call_update_residual(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
+static PyObject *run_encoder(PyObject *arguments, bool is_writing) {
     BUFFER(offsets);
     BUFFER(indices);
     BUFFER(values);
@@ -130,20 +130,23 @@ static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
     REQUIRE(precision.range_width >= 2 && precision.range_width <= MAX_RANGE_WIDTH);
     BlockLayout layout = get_block_layout(offsets);
     size_t count = LENGTH(values, float), size = 0;
-    Entries *entries = aligned_alloc(CACHE_LINE_SIZE,
-                                     sizeof(Entries) + (get_max_body_size(count, layout.count) / CACHE_LINE_SIZE + 1) *
-                                                           CACHE_LINE_SIZE);
+    size_t line_count = is_writing ? get_max_body_size(count, layout.count) / CACHE_LINE_SIZE + 1 : 0;
+    Entries *entries = aligned_alloc(CACHE_LINE_SIZE, sizeof(Entries) + line_count * CACHE_LINE_SIZE);
     if (!entries) return PyErr_NoMemory();
-    uint8_t *output = (uint8_t *)(entries + 1);
+    uint8_t *output = is_writing ? (uint8_t *)(entries + 1) : NULL;
     Status status;
     Py_BEGIN_ALLOW_THREADS
     status = encode_body(indices.buf, values.buf, count, layout, precision, entries, output, &size);
     Py_END_ALLOW_THREADS
-    PyObject *body = status ? PyErr_Format(PyExc_ValueError, "indices do not increase within the layout")
-                            : PyBytes_FromStringAndSize((char *)output, (Py_ssize_t)size);
+    PyObject *result = status       ? PyErr_Format(PyExc_ValueError, "indices do not increase within the layout")
+                       : is_writing ? PyBytes_FromStringAndSize((char *)output, (Py_ssize_t)size)
+                                    : PyLong_FromSize_t(size);
     free(entries);
-    return body;
+    return result;
 }
+
+static PyObject *call_encode_body(PyObject *module, PyObject *arguments) { return run_encoder(arguments, true); }
+static PyObject *call_measure_body(PyObject *module, PyObject *arguments) { return run_encoder(arguments, false); }
 
 static PyMethodDef methods[] = {
     {"check_payload", call_check_payload, METH_VARARGS, NULL},
@@ -163,6 +166,7 @@ static PyMethodDef methods[] = {
     {"save_lines", call_save_lines, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
+    {"measure_body", call_measure_body, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -10,7 +10,10 @@ INLINE uint32_t find_cutoff(const float *values, size_t count, size_t *rank) {
         uint32_t histogram[1 << RADIX_BITS] = {0}, digit = digit_mask;
         for (size_t i = 0; i < count; i++) {
             uint32_t magnitude = get_magnitude(values[i]);
-            if ((magnitude & known_mask) == cutoff) histogram[magnitude >> shift & digit_mask]++;
+            if (shift) /* Many values match, so a branch would be mispredicted. */
+                histogram[magnitude >> shift & digit_mask] += (magnitude & known_mask) == cutoff;
+            else if ((magnitude & known_mask) == cutoff)
+                histogram[magnitude & digit_mask]++;
         }
         for (; digit && histogram[digit] < *rank; digit--) *rank -= histogram[digit];
         cutoff |= digit << shift;

@@ -11,6 +11,22 @@ INLINE uint64_t to_double_bits(double value) {
     return bits;
 }
 
+/* Sum [outer][term][inner] over the terms. Sums start at -0, which changes no first term. */
+DISPATCHED void sum_in_order(const double *values, size_t outer_count, size_t term_count, size_t inner_count,
+                             double *restrict sums) {
+    for (size_t outer = 0; outer < outer_count; outer++, sums += inner_count) {
+        if (inner_count == 1) {
+            double sum = -0.0;
+            for (size_t term = 0; term < term_count; term++) sum += *values++;
+            *sums = sum;
+            continue;
+        }
+        for (size_t i = 0; i < inner_count; i++) sums[i] = -0.0;
+        for (size_t term = 0; term < term_count; term++, values += inner_count)
+            for (size_t i = 0; i < inner_count; i++) sums[i] += values[i];
+    }
+}
+
 /* Round float or double `values` to multiples of the one power of two that leaves the largest `bit_count` bits. */
 DISPATCHED void round_values(const void *values, bool is_single, size_t count, int bit_count,
                              double *restrict rounded) {
@@ -66,7 +82,7 @@ INLINE bool decode_order(const double *values, uint64_t *keys, size_t width) {
     return true;
 }
 
-/* Every sum adds from the lowest value to the highest. Sums start at -0, which changes no first term. */
+/* Every sum adds from the lowest value to the highest. */
 Status compute_trimmed_means(const double *values, const double *weights, uint64_t *sorted_keys, size_t row_count,
                              size_t width, double trimmed_share, double *means) {
     for (size_t row = 0; row < row_count; row++, values += width, weights += width, sorted_keys += width) {

@@ -49,6 +49,7 @@ void sum_rows(const int16_t *rows, const int32_t *coefficients, const uint32_t *
               int64_t *sums);
 
 /* tables.c */
+void sum_in_order(const double *values, size_t outer_count, size_t term_count, size_t inner_count, double *sums);
 void round_values(const void *values, bool is_single, size_t count, int bit_count, double *rounded);
 void measure_chunk(const float *values, Chunk chunk, double *absolute_sum, double *squared_norm);
 void encode_sort_keys(const double *values, size_t row_count, size_t width, uint64_t *keys);

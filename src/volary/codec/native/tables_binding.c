@@ -111,6 +111,17 @@ static PyObject *call_sum_rows(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *call_sum_in_order(PyObject *module, PyObject *arguments) {
+    BUFFER(values);
+    BUFFER(sums);
+    unsigned int term_count, inner_count;
+    if (!PyArg_ParseTuple(arguments, "y*IIw*", &values, &term_count, &inner_count, &sums)) return NULL;
+    REQUIRE(LENGTH(values, double) == LENGTH(sums, double) * term_count);
+    size_t outer_count = LENGTH(sums, double) / MAX(inner_count, 1);
+    RUN_WITHOUT_GIL(sum_in_order(values.buf, outer_count, term_count, inner_count, sums.buf));
+    Py_RETURN_NONE;
+}
+
 static PyObject *call_round_values(PyObject *module, PyObject *arguments) {
     BUFFER(values);
     BUFFER(rounded);
@@ -135,7 +146,8 @@ static PyObject *call_measure_chunks(PyObject *module, PyObject *arguments) {
     REQUIRE(LENGTH(sums, double) == 2 * count);
     for (size_t i = 0; i < count; i++)
         REQUIRE(chunk[i].start <= chunk[i].stop && chunk[i].stop <= LENGTH(values, float) && chunk[i].term_count > 0);
-    RUN_WITHOUT_GIL(for (size_t i = 0; i < count; i++) measure_chunk(values.buf, chunk[i], sum + 2 * i, sum + 2 * i + 1));
+    RUN_WITHOUT_GIL(for (size_t i = 0; i < count; i++)
+                        measure_chunk(values.buf, chunk[i], sum + 2 * i, sum + 2 * i + 1));
     Py_RETURN_NONE;
 }
 
@@ -158,7 +170,8 @@ static PyObject *call_compute_trimmed_means(PyObject *module, PyObject *argument
     double share;
     if (!PyArg_ParseTuple(arguments, "y*y*w*Idw*", &values, &weights, &keys, &width, &share, &means)) return NULL;
     size_t count = LENGTH(means, double);
-    REQUIRE(width > 0 && LENGTH(values, double) == count * width && weights.len == values.len && keys.len == values.len);
+    REQUIRE(width > 0 && LENGTH(values, double) == count * width && weights.len == values.len &&
+            keys.len == values.len);
     Status status;
     RUN_WITHOUT_GIL(status = compute_trimmed_means(values.buf, weights.buf, keys.buf, count, width, share, means.buf));
     REQUIRE(status == STATUS_OK);
@@ -172,6 +185,7 @@ PyMethodDef table_methods[] = {
     {"add_pairs", call_add_pairs, METH_VARARGS, NULL},
     {"add_cosines", call_add_cosines, METH_VARARGS, NULL},
     {"sum_rows", call_sum_rows, METH_VARARGS, NULL},
+    {"sum_in_order", call_sum_in_order, METH_VARARGS, NULL},
     {"round_values", call_round_values, METH_VARARGS, NULL},
     {"measure_chunks", call_measure_chunks, METH_VARARGS, NULL},
     {"encode_sort_keys", call_encode_sort_keys, METH_VARARGS, NULL},
