@@ -110,6 +110,7 @@ The state directory has these files:
 | File | Content | If it is lost |
 |---|---|---|
 | `record` | The newest signed head and acknowledgement, and the current and removed replicas | This trainer can no longer detect a store that lost data |
+| `record.0`, `record.1` | Later heads and acknowledgements, until a clean exit | The same, for those |
 | `outbox`, `update-ID` | The update that awaits its outcome, and its ID as a checksum | An unacknowledged update is lost. The sequence number recovers from the store |
 | `model` | A checkpoint of the global model, or of a partial download | It is downloaded again |
 | `deltas/` | Deltas since the checkpoint that took over 0.5 s to download | They are downloaded again |

@@ -172,13 +172,17 @@ class UpdateSender:
     async def _wait_for_outcome(self, update: Update, head_version: int) -> Outcome | None:
         """Return the final outcome, or None if the store needs the same bytes again.
 
-        Polls carry the outcome. It is requested separately when a poll that began before the submit brought a new
-        head, and when a replica does not know the ID.
+        Polls carry the outcome. It is requested separately when they may have missed its version, and when a replica
+        does not know the ID. `head_version` is the head before the upload, or -1 if that is unknown.
         """
         shared = self._shared
         head, epoch = shared.head, shared.head.head.epoch
-        outcome = Outcome(update.update_id, UpdateState.PENDING)
-        if update is self._recovered_update or head.head.version > head_version:
+        outcome, polled = Outcome(update.update_id, UpdateState.PENDING), head.response.outcome
+        is_polled = polled is not None and polled.update_id == update.update_id
+        is_missed = head.head.version > head_version + 1 and not is_polled
+        if polled is not None and is_polled and polled.state in (UpdateState.MERGED, UpdateState.REJECTED):
+            outcome = polled
+        elif update is self._recovered_update or head_version < 0 or is_missed:
             outcome = await self._fetch_outcome(update)
         while outcome.state is UpdateState.PENDING and not outcome.is_payload_missing:
             previous = head

@@ -1,0 +1,42 @@
+# A trainer's cost and latency for each version
+
+## Problem
+
+At full size the head took 0.2 s to reach a trainer, the delta 0.5 s, and the loop loaded a version 1.7 s after that. The question was how much of this is the trainer's.
+
+| Suspect | Finding |
+|---|---|
+| The loop synchronizes too rarely | No delay. A paced loop sleeps, synchronizes, and then runs its slice of steps at once, so no step is on an older version. Loading sooner would only add rebases |
+| The relay's hop | A bank's trainers have a delta within 0.01 s of each other |
+| TCP's slow start | Only in the first versions: version 1 took 1.4 s. Later the first bank had the delta after 0.12 s, and the others evenly up to 1 s, which was the storage nodes' rate limit |
+| Retries after a store that starts late | No. The late trainers waited for their first submit interval, which assumes a full payload |
+
+## Changes
+
+| Change | Before | After |
+|---|---|---|
+| The witness is overwritten in place, in two files in turn. It precedes every download, and was a new file with two fsyncs. Median of 200, three runs | 2.3 to 3.1 ms, 1.4 ms of CPU | 0.8 to 1.2 ms, 0.7 ms of CPU |
+| A version that commits during an upload no longer causes a request for the outcome, for which a quorum signs. The polls carry it. 30 trainers, five replicas | 74 requests for 307 updates | 5 for 327 |
+| A trainer that is several versions behind uses the manifests that its polls have verified | One round trip for each such download | None |
+| No checkpoint of a version 0 that the program has created itself | 4 GB at the stand-in's start | None |
+| A start checks 16 old marks in `/dev/shm` instead of all | 25 ms with 2,000 marks | One listing |
+
+The test bed's process server also imports five modules that libraries load at their first use, as it does all others. That saves each of its trainers about 35 ms at the start, and a real trainer nothing.
+
+## Bytes beside the payloads
+
+With five replicas, from the kernel's counters, including TLS:
+
+| Request | Sent | Received |
+|---|---|---|
+| A poll that brings a version | 0.4 KB | 4.1 KB, mostly three certificates |
+| An update | 0.6 KB | 3.0 KB |
+| A delta, once per bank | 0.3 KB | |
+
+Six trainers with a version every 1.2 s and an update every 2.4 s thus receive 28 KB/s besides at most 125 KB/s of deltas, of the 250 KB/s of a 2 Mbps link. With updates of 44 KB they send 114 KB/s.
+
+## What remains
+
+- Anchoring reads the whole table and draws a key for each row before every update: 28 ms at 50M parameters, more than the encoding. A faster form would draw other rows.
+- A start has four TLS handshakes with replicas, and later one with each other trainer of the bank. Each takes 4.5 ms on both sides where OpenSSL prefers P-384.
+- At 1M parameters no part exceeds a tenth of a trainer's CPU time, except the dense passes together (a fifth) and the requests together (a third).
