@@ -30,6 +30,7 @@ ALLOWED_ROLES = {
     ("GET", f"/v1/uploads/{NAME}"): {Role.TRAINER},
     ("POST", "/v1/warm-up"): {Role.TRAINER},
     ("GET", f"/v1/blobs/update/{NAME}"): set(Role),  # It answers `bad_request`.
+    ("POST", messages.SLICES_PATH): {Role.AGGREGATOR},
     ("GET", "/v1/status"): set(Role),
     ("GET", "/metrics"): set(Role),
     ("POST", messages.BUNDLES_PATH): {Role.REPLICA, Role.STORAGE},

@@ -26,11 +26,15 @@ STEPS_PATH = "/v1/storage/steps"
 """`StepCall` to `StepProgress`."""
 OUTPUTS_PATH = "/v1/storage/outputs"
 """`list[Hash]` to `list[bytes | None]`: outputs of the steps that the caller drives."""
+SLICES_PATH = "/v1/slices"
+"""READS_PATH for an aggregator. It needs no ALPN name, and is paced like any download."""
 REGISTRATIONS_PATH = "/v1/registrations"
 """At a replica: `list[Registration]` to `list[RegistrationResult]`."""
 
 MAX_BATCH_SIZE = 128
 """Of reads, copy orders and registrations."""
+MAX_SLICE_READ_COUNT = 32
+"""Of the updates in a request to SLICES_PATH."""
 MAX_STEP_BYTES = 256 * 2**20
 """Of the inputs in a `StepCall`, and of the outputs in one answer."""
 COPY_TIMEOUT_SECONDS = 15.0

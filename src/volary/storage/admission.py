@@ -69,6 +69,10 @@ class UploadPacer:
         """Whether the next upload would have to wait."""
         return self._next_time > self._get_time()
 
+    def get_throughput(self) -> float:
+        """Return the recent bytes per second of the uploads that were stored."""
+        return self._throughput * math.exp((self._sample_time - self._get_time()) / _THROUGHPUT_SECONDS)
+
     async def wait_for_admission(self, size: int, waited_seconds: float = 0.0) -> None:
         """Raise RefusalError only after ADMISSION_HOLD_SECONDS, so that waiting trainers send few requests.
 
@@ -100,8 +104,7 @@ class UploadPacer:
     def record_scatter(self, seconds: float, stored_size: int) -> None:
         """The rate rises only while uploads wait for it. While a long queue drains, it stays near the throughput."""
         now = self._get_time()
-        decay = math.exp((self._sample_time - now) / _THROUGHPUT_SECONDS)
-        self._throughput = self._throughput * decay + stored_size / _THROUGHPUT_SECONDS
+        self._throughput = self.get_throughput() + stored_size / _THROUGHPUT_SECONDS
         self._error = max(_MIN_ERROR, 1 - seconds / TARGET_SCATTER_SECONDS)
         if self._error < 0 or self._next_time > now:
             growth = _INTEGRAL_GAIN_PER_SECOND * self._error + _IDLE_GAIN_PER_SECOND * max(

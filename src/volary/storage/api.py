@@ -1,5 +1,6 @@
 """A storage node's endpoints. Those for trainers and for downloads have the paths and the format of a replica's."""
 
+import asyncio
 import functools
 import math
 import time
@@ -10,6 +11,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from volary.client.responses import MAX_RESPONSE_SIZE
 from volary.client.transport import MIN_RESUMABLE_SIZE
 from volary.codec.layout import Layout
 from volary.codec.sparse import get_max_payload_size
@@ -46,7 +48,7 @@ from volary.store.api.request_limits import RequestLimits
 from volary.store.api.routes import ANY_ROLE, SERVER_ROLES, Route
 from volary.store.api.updates import discard_body, parse_submit
 from volary.store.ledger.membership import Membership
-from volary.store.shards.calls import StorageCalls
+from volary.store.shards.calls import STALL_SECONDS, StorageCalls
 from volary.store.shards.interim_answers import MAX_INTERIM_COUNT, encode_interim_answer
 from volary.store.submit.uploads import RateLimiter, Uploads
 
@@ -61,6 +63,12 @@ def _create_request_limits() -> RequestLimits:
 
 def _create_response(value: object) -> web.Response:
     return web.Response(body=append_object(bytearray(), value))
+
+
+async def _read_masks(request: web.Request, max_count: int) -> list[tuple[str, int]]:
+    if len(masks := await read_object(request, list[tuple[Hash, Mask]])) > max_count:
+        raise RefusalError(Reason.BAD_REQUEST, f"got {len(masks)} masks, the limit is {max_count}")
+    return masks
 
 
 async def _close_connection(request: web.Request, caller: Identity) -> web.Response:
@@ -80,6 +88,10 @@ class MemberApi:
     downloads: DownloadPacer
     metrics: StorageMetrics
     get_health: Callable[[], StorageNodeHealth]
+    calls: StorageCalls
+    node_id: str
+    _slice_read_lock: asyncio.Lock = field(default_factory=asyncio.Lock, init=False)
+    """The main process limits the bytes in transit for this process, and the uploads need them."""
     _submit_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("submits"), init=False)
 
     def list_routes(self) -> list[Route]:
@@ -88,6 +100,7 @@ class MemberApi:
             Route("GET", "/v1/uploads/{update_id}", self._get_upload_progress, [Role.TRAINER]),
             Route("POST", "/v1/warm-up", discard_body, [Role.TRAINER], requires_ready=False),
             Route("GET", "/v1/blobs/{kind}/{name}", self._get_blob, ANY_ROLE),
+            Route("POST", messages.SLICES_PATH, self._read_slices, [Role.AGGREGATOR]),
             Route("GET", "/v1/status", self._get_status, ANY_ROLE, requires_ready=False),
             Route("GET", "/metrics", self._get_metrics, ANY_ROLE, requires_ready=False),
             Route("POST", "/v1/storage/{name}", _close_connection, SERVER_ROLES, requires_ready=False),
@@ -133,6 +146,20 @@ class MemberApi:
             request, caller.member_id, lambda: self.cache.read_blob(path.kind, path.name, query.is_compressed)
         )
         self.metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
+        return response
+
+    async def _read_slices(self, request: web.Request, caller: Identity) -> web.StreamResponse:
+        masks = await _read_masks(request, messages.MAX_SLICE_READ_COUNT)
+
+        async def read_data() -> bytes:
+            async with self._slice_read_lock:
+                bundles = await self.calls.call_node(
+                    self.node_id, messages.READS_PATH, masks, msgspec.Raw, STALL_SECONDS, MAX_RESPONSE_SIZE
+                )
+            return encode_object(bundles)
+
+        response = await self.downloads.send_blob(request, caller.member_id, read_data)
+        self.metrics.sent_bytes.labels(BlobKind.UPDATE).inc(response.content_length or 0)
         return response
 
     async def _get_status(self, request: web.Request, caller: Identity) -> web.Response:
@@ -181,10 +208,7 @@ class SliceApi:
     async def _read_bundles(self, request: web.Request, caller: Identity) -> web.Response:
         if caller.role is Role.STORAGE and not self.denials.is_known:
             raise UnavailableError("too few replicas have called this node since its start")
-        masks = await read_object(request, list[tuple[Hash, Mask]])
-        if len(masks) > messages.MAX_BATCH_SIZE:
-            raise RefusalError(Reason.BAD_REQUEST, f"got {len(masks)} masks, the limit is {messages.MAX_BATCH_SIZE}")
-        return _create_response(await self.log.read_bundles(masks))
+        return _create_response(await self.log.read_bundles(await _read_masks(request, messages.MAX_BATCH_SIZE)))
 
     async def _copy_slices(self, request: web.Request, caller: Identity) -> web.Response:
         order = await read_object(request, CopyOrder)

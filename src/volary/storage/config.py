@@ -18,4 +18,4 @@ class StorageConfig(ClientConfig, frozen=True, kw_only=True):
     min_free_disk_bytes: Count = 256 * 2**20
     """Below this, other nodes take over this one's slices."""
     link_bytes_per_second: PositiveCount = 125_000_000
-    """Each way. Downloads get at most a quarter. Uploads start at a quarter, and then follow the nodes' speed."""
+    """Each way. Downloads get 1/4 to 3/4 of it. Uploads start at 1/4, and then follow the nodes' speed."""

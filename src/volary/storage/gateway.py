@@ -24,6 +24,7 @@ from volary.identity.tls import create_client_context
 from volary.logs import configure_logging
 from volary.protocol.errors import UnavailableError
 from volary.protocol.monitoring import StorageNodeHealth
+from volary.protocol.placement import COPY_COUNT
 from volary.storage.admission import UploadPacer
 from volary.storage.api import MemberApi
 from volary.storage.config import StorageConfig
@@ -42,7 +43,9 @@ MAX_HEALTH_AGE_SECONDS = 10.0
 """The main process then counts as stalled. Monitoring still reaches this one on an open connection."""
 
 _ROSTER_NAME = "gateway-roster"
-_DOWNLOAD_SHARE = 1 / 4
+_MIN_DOWNLOAD_SHARE = 1 / 4
+_MAX_SENDING_SHARE = 3 / 4
+"""Of the link. Downloads get what the scatter leaves of it."""
 _INITIAL_UPLOAD_SHARE = 1 / 4
 """Of the link. Each uploaded byte causes almost three more between the nodes."""
 _MAINTENANCE_INTERVAL = 0.5
@@ -74,9 +77,11 @@ class Gateway:
             scatter=self.scatter,
             uploads=Uploads(),
             cache=self.cache,
-            downloads=DownloadPacer(config.link_bytes_per_second * _DOWNLOAD_SHARE),
+            downloads=DownloadPacer(config.link_bytes_per_second * _MIN_DOWNLOAD_SHARE),
             metrics=self.metrics,
             get_health=self.get_health,
+            calls=self.calls,
+            node_id=follower.member_id,
         )
 
     async def close(self) -> None:
@@ -97,8 +102,11 @@ class Gateway:
         if (manifest := self.follower.manifest) and manifest.delta_hash:
             self.cache.prefetch_delta(manifest.delta_hash)
 
-    async def discard_expired_uploads(self) -> None:
+    async def maintain_resources(self) -> None:
         self.api.uploads.discard_expired()
+        link_rate = self.follower.config.link_bytes_per_second
+        spare_rate = link_rate * _MAX_SENDING_SHARE - COPY_COUNT * self.submissions.pacer.get_throughput()
+        self.api.downloads.fixed_rate = max(link_rate * _MIN_DOWNLOAD_SHARE, spare_rate)
 
 
 async def run_gateway(
@@ -116,7 +124,7 @@ async def run_gateway(
         await run_until_error(
             run_periodically(gateway.follow_store, FOLLOW_INTERVAL),
             run_periodically(gateway.scatter.probe_nodes, _MAINTENANCE_INTERVAL),
-            run_periodically(gateway.discard_expired_uploads, _MAINTENANCE_INTERVAL),
+            run_periodically(gateway.maintain_resources, _MAINTENANCE_INTERVAL),
             run_periodically(trim_heap, TRIM_INTERVAL),
         )
 

@@ -33,7 +33,7 @@ class DownloadPacer:
 
     def __init__(self, bytes_per_second: float | None, get_replication_rate: Callable[[], float] = float) -> None:
         """Without `bytes_per_second`, downloads get the part of the link that `get_replication_rate()` leaves."""
-        self._fixed_rate = bytes_per_second
+        self.fixed_rate = bytes_per_second
         self._get_replication_rate = get_replication_rate
         self._queue = FairQueue(self._get_rate(), _SLICE_SIZE, _BURST_SECONDS, _SLICES_PER_ITERATION)
         self._counts: Counter[str] = Counter()
@@ -41,7 +41,7 @@ class DownloadPacer:
         self._total_count = 0
 
     def _get_rate(self) -> float:
-        return self._fixed_rate or max(MIN_RATE, USABLE_LINK_RATE - self._get_replication_rate())
+        return self.fixed_rate or max(MIN_RATE, USABLE_LINK_RATE - self._get_replication_rate())
 
     async def send_blob(
         self, request: web.Request, member_id: str, read_data: Callable[[], Awaitable[bytes]]
