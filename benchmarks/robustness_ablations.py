@@ -23,7 +23,7 @@ def create_step(replacements):
 def filter_like_rule_version_7(inputs, encoded_state, record_weights, is_filtering):
     state = decode_state(encoded_state, len(inputs.roster_trainers), inputs.seal.max_byzantine_count)
     *fields, state = filtering.filter_updates(inputs, state, record_weights, is_filtering)
-    return FilterResult(*fields, state.elapsed_rounds, encode_object(state))
+    return FilterResult(*fields, state.elapsed_rounds, lambda: encode_object(state))
 
 
 DECISION = "rule8.filter.decision"

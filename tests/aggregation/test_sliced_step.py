@@ -106,9 +106,9 @@ def test_condensed_exchanges_give_the_same_result_from_the_same_cosines(layout, 
         results, log = run_participants(participants)
         with monkeypatch.context() as patch:
             patch.setattr(step, "FIRST_CONDENSED_RULE_VERSION", chain.rule_version + 1)
-            expected, plain_log = run_participants(participants)
+            expected, _ = run_participants(participants)
         assert results == expected
-        assert len(plain_log.combined) - len(log.combined) >= (0 if layout is SLICED_LAYOUT else 4)
+        assert len(log.combined) == (9 if layout is SLICED_LAYOUT else 5)
         chain.commit_input(inputs)
 
 

@@ -26,7 +26,7 @@ class CompactSlice(Slice):
 
     def convert_to_flat(self, indices: NDArray[np.uint32]) -> NDArray[np.uint32]:
         counts = np.diff(np.searchsorted(indices, self.value_offsets))
-        offsets = self.spans[indices // SPAN_SIZE] * SPAN_SIZE + indices % SPAN_SIZE
+        offsets = self.spans.take(indices // SPAN_SIZE) * SPAN_SIZE + (indices & (SPAN_SIZE - 1))
         return np.asarray(np.repeat(self.flat_offsets, counts) + offsets)
 
 

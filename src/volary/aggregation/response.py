@@ -4,6 +4,8 @@ A buffer moves the model along the mean of its updates. Every loss curves upward
 update of an honest trainer asks for less of it, however unusual its data is. A negated update asks for more.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -38,19 +40,19 @@ def measure_responses(
     return responses, is_known
 
 
-def add_reference(
+def submit_reference(
     comparison: Comparison,
     references: tuple[Reference, ...],
     histories: NDArray[np.void],
     arrivals: Arrivals,
     votes: Table,
-) -> tuple[Reference, ...]:
-    """Return the references for the next version, and record each update's group and cosine in `histories`.
+) -> Callable[[], tuple[Reference, ...]]:
+    """Return a function that returns the next version's references, and adds the groups and cosines to `histories`.
 
     The references must span a round, so a round of many small buffers keeps only some of them.
     """
     if references and REFERENCE_COUNT * (arrivals.clock - references[-1].clock) < arrivals.round_length:
-        return references
+        return lambda: references
     sketches, groups = comparison.fixed_sketches, comparison.banks % GROUP_COUNT
     shard = sketches.shard
 
@@ -65,7 +67,13 @@ def add_reference(
     signs = SlicedSketches(shard, list(map(compute_signs, sketches.parts)), sketches.width)
     get_cosines = sketches.submit_cosines(signs)
     partials = [[np.packbits(part.rows > 0, axis=1)] for part in signs.parts]
-    (packed,) = shard.collective.run_reduction(Reduction(partials, lambda partials: [np.array(partials)]))
-    histories["group"] = groups
-    histories["reference_cosine"] = get_cosines()[np.arange(len(groups)), groups]
-    return (*references, Reference(arrivals.clock, packed.tobytes()))[-REFERENCE_COUNT:]
+    get_signs = shard.collective.submit_reduction(Reduction(partials, lambda partials: [np.array(partials)]))
+    if not shard.is_condensed:
+        get_signs()
+
+    def get_references() -> tuple[Reference, ...]:
+        histories["group"] = groups
+        histories["reference_cosine"] = get_cosines()[np.arange(len(groups)), groups]
+        return (*references, Reference(arrivals.clock, get_signs()[0].tobytes()))[-REFERENCE_COUNT:]
+
+    return get_references

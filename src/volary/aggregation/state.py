@@ -1,5 +1,6 @@
 """What the default rule carries from one version's record to the next."""
 
+import functools
 from collections.abc import Sequence
 
 import msgspec
@@ -100,8 +101,8 @@ def read_histories(state: RuleState, trainers: Sequence[str]) -> NDArray[np.void
     histories = np.zeros(len(trainers), HISTORY_TYPE)
     histories["key"] = _compute_keys(trainers)
     stored = np.frombuffer(state.trainer_rows, HISTORY_TYPE)
-    is_known = np.isin(histories["key"], stored["key"])
-    histories[is_known] = stored[np.searchsorted(stored["key"], histories["key"][is_known])]
+    is_known, positions = find_keys(stored["key"], histories["key"])
+    histories[is_known] = stored[positions]
     return histories
 
 
@@ -111,8 +112,21 @@ def encode_histories(state: RuleState, histories: NDArray[np.void], roster_train
     for name in _FLOAT_FIELDS:
         rows[name] += 0.0  # Replaces -0.0: the maximum of 0.0 and -0.0 depends on the instruction set.
     keys, first_indices = np.unique(rows["key"], return_index=True)
-    return rows[first_indices[np.isin(keys, _compute_keys(roster_trainers))]].tobytes()
+    return rows[first_indices[find_keys(np.sort(_compute_keys(roster_trainers)), keys)[0]]].tobytes()
+
+
+def find_keys(ordered_keys: NDArray[np.uint64], keys: NDArray[np.uint64]) -> tuple[NDArray[np.bool_], NDArray[np.intp]]:
+    """Return whether `ordered_keys` has each of `keys`, and the positions of those that it has."""
+    positions = np.searchsorted(ordered_keys, keys)
+    is_known = positions < len(ordered_keys)
+    is_known[is_known] = ordered_keys[positions[is_known]] == keys[is_known]
+    return is_known, positions[is_known]
 
 
 def _compute_keys(trainers: Sequence[str]) -> NDArray[np.uint64]:
-    return np.frombuffer(b"".join(blake3(trainer.encode()).digest(8) for trainer in trainers), "<u8")
+    return np.frombuffer(b"".join(map(_compute_key, trainers)), "<u8")
+
+
+@functools.lru_cache(maxsize=2**15)
+def _compute_key(trainer: str) -> bytes:
+    return blake3(trainer.encode()).digest(8)

@@ -18,7 +18,7 @@ from volary.aggregation.evidence import (
 )
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
-from volary.aggregation.response import add_reference, measure_responses
+from volary.aggregation.response import measure_responses, submit_reference
 from volary.aggregation.similarity import Comparison, compare_updates, compute_copy_factors, sketch_updates
 from volary.aggregation.state import RuleState, encode_histories, read_histories
 from volary.aggregation.trust import (
@@ -91,7 +91,7 @@ def _weight_updates(
     if not inputs.missing_count:
         merged_votes = weighting.weights * norms * record_weights
         state = replace(
-            state, references=add_reference(comparison, state.references, histories, arrivals, merged_votes)
+            state, references=submit_reference(comparison, state.references, histories, arrivals, merged_votes)()
         )
     return weighting, state
 

@@ -47,4 +47,4 @@ class NormalizedRule(SlicedRule):
         scales = record_weights * np.where(trained_scales > 0, trained_scales, get_state_scales())
         if not (weights * scales).any():
             delta, lookahead = b"", 0.0
-        return RuleOutput(delta, weights, filtered.state, filtered.rejection_reasons, lookahead, scales)
+        return RuleOutput(delta, weights, filtered.encode_state(), filtered.rejection_reasons, lookahead, scales)

@@ -3,6 +3,8 @@
 The summaries are each tensor's norm and peak, and then the sketches of the bounded updates.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +16,7 @@ from volary.aggregation.bounds import Bounds, compute_bounds, skip_bounds
 from volary.aggregation.evidence import compute_relative_responses, score_alignment, score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
-from volary.aggregation.response import add_reference, measure_responses
+from volary.aggregation.response import measure_responses, submit_reference
 from volary.aggregation.rule8.filter.allowances import Allowances, compute_allowances
 from volary.aggregation.rule8.filter.penalty import (
     compute_dominance_ratios,
@@ -77,14 +79,14 @@ class FilterResult(NamedTuple):
     rejection_reasons: dict[int, str]
     elapsed_rounds: float
     """Including this buffer."""
-    state: bytes
-    """For the next version."""
+    encode_state: Callable[[], bytes]
+    """For the next version. Called after the merge, it needs no exchange of its own."""
 
 
 def filter_updates(
     inputs: RuleInput, encoded_state: bytes, record_weights: Table, is_filtering: bool = True
 ) -> FilterResult:
-    """`encoded_state` is the parent's `FilterResult.state`, the state of an earlier rule version, or empty."""
+    """`encoded_state` is from the parent's `FilterResult`, the state of an earlier rule version, or empty."""
     batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
     state = decode_filter_state(encoded_state, len(inputs.roster_trainers), byzantine_count)
     histories = read_histories(state, inputs.trainers)
@@ -95,26 +97,33 @@ def filter_updates(
     allowances = compute_allowances(inputs, arrivals, record_weights)
     if is_filtering:
         bounds = compute_bounds(batch, arrivals.masses, allowances.boosts, byzantine_count, state.typical_values)
-        weighting, state = _weight_updates(
+        weighting, get_state = _weight_updates(
             inputs, state, histories, evidence, directions, arrivals, bounds, allowances, record_weights
         )
     else:
         bounds, weighting = skip_bounds(batch, allowances.boosts), Weighting(np.ones(batch.update_count), {})
-    histories["clock"] = arrivals.clock
-    trainer_rows = encode_histories(state, histories, inputs.roster_trainers)
-    state = replace(
-        state,
-        clock=arrivals.clock,
-        round_length=arrivals.round_length,
-        elapsed_rounds=state.elapsed_rounds + arrivals.round_share,
-        trainer_rows=trainer_rows,
-        evidence_rows=encode_rows(state, state.evidence_rows, keys, evidence, trainer_rows),
-        direction_rows=encode_rows(state, state.direction_rows, keys, directions, trainer_rows)
-        if has_directions(inputs)
-        else b"",
-        typical_values=bounds.typical_values or state.typical_values,
-    )
-    return FilterResult(arrivals, bounds, *weighting, state.elapsed_rounds, encode_object(state))
+        get_state = partial(replace, state)
+    elapsed_rounds = state.elapsed_rounds + arrivals.round_share
+
+    def encode_state() -> bytes:
+        state = get_state()
+        histories["clock"] = arrivals.clock
+        trainer_rows = encode_histories(state, histories, inputs.roster_trainers)
+        state = replace(
+            state,
+            clock=arrivals.clock,
+            round_length=arrivals.round_length,
+            elapsed_rounds=elapsed_rounds,
+            trainer_rows=trainer_rows,
+            evidence_rows=encode_rows(state, state.evidence_rows, keys, evidence, trainer_rows),
+            direction_rows=encode_rows(state, state.direction_rows, keys, directions, trainer_rows)
+            if has_directions(inputs)
+            else b"",
+            typical_values=bounds.typical_values or state.typical_values,
+        )
+        return encode_object(state)
+
+    return FilterResult(arrivals, bounds, *weighting, elapsed_rounds, encode_state)
 
 
 def _weight_updates(
@@ -127,7 +136,7 @@ def _weight_updates(
     bounds: Bounds,
     allowances: Allowances,
     record_weights: Table,
-) -> tuple[Weighting, FilterState]:
+) -> tuple[Weighting, Callable[[], FilterState]]:
     """Add this buffer's evidence to `histories`, `evidence` and `directions` in place, and to the returned state."""
     byzantine_count = inputs.seal.max_byzantine_count
     boosts, discounts, stale_shares, credited_rounds, is_response_presumed = allowances
@@ -142,7 +151,7 @@ def _weight_updates(
     spent_shares, trusts = norms / arrivals.masses, compute_trusts(histories, state.elapsed_rounds)
     copy_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
     if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
-        return compute_weights(trusts, copy_factors, byzantine_count), state
+        return compute_weights(trusts, copy_factors, byzantine_count), lambda: state
 
     votes, round_share = compute_votes(trusts, norms, byzantine_count), arrivals.round_share
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
@@ -178,16 +187,18 @@ def _weight_updates(
         histories, evidence, reversal_ratios, dominance_ratios, score_weights, repaid_rounds, is_first_descent
     )
     evidence["baseline"] = update_baselines(evidence["baseline"], reversals, norms, trusted_shares)
-    is_held = (trusted_shares < 1) & (turn_ratios > 0)
-    record_directions(directions, get_directions(), is_held, evidence["response_deficit"], norms)
+    if has_directions(inputs):
+        is_held = (trusted_shares < 1) & (turn_ratios > 0)
+        record_directions(directions, get_directions(), is_held, evidence["response_deficit"], norms)
 
     trusts = np.minimum(
         compute_trusts(histories, state.elapsed_rounds), compute_limits(reversal_ratios, dominance_ratios)
     )
     cohesion_factors = np.maximum(limit_excess(statistics.cohesions), 1 / max(byzantine_count, 1))
     weighting = compute_weights(trusts, np.minimum(copy_factors, cohesion_factors), byzantine_count)
-    references = add_reference(
+    get_references = submit_reference(
         comparison, state.references, histories, arrivals, weighting.weights * norms * record_weights
     )
     progress = replace(get_progress(), spread=spread)
-    return weighting, replace(state, references=references, progress=progress, alignment_spread=alignment_spread)
+    state = replace(state, progress=progress, alignment_spread=alignment_spread)
+    return weighting, lambda: replace(state, references=get_references())

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.rule8.filter.reversal import Progress
-from volary.aggregation.state import HISTORY_TYPE, RuleState, decode_state, read_histories
+from volary.aggregation.state import HISTORY_TYPE, RuleState, decode_state, find_keys, read_histories
 from volary.protocol.encoding import decode_object
 from volary.protocol.roster import get_bank
 
@@ -45,8 +45,8 @@ def read_rows(
     """Return a writable row of `data`, a field of `state`, for each of `keys`. A trainer without one has zeros."""
     stored, rows = np.frombuffer(data, row_type), np.zeros(len(keys), row_type)
     stored_keys = np.frombuffer(state.trainer_rows, HISTORY_TYPE)["key"][: len(stored)]
-    is_known = np.isin(keys, stored_keys)
-    rows[is_known] = stored[np.searchsorted(stored_keys, keys[is_known])]
+    is_known, positions = find_keys(stored_keys, keys)
+    rows[is_known] = stored[positions]
     return rows
 
 
@@ -65,6 +65,6 @@ def encode_rows(
 ) -> bytes:
     """Return the rows of `data` in the order of the new `trainer_rows`, with `rows` in place of those of `keys`."""
     new_keys = np.frombuffer(trainer_rows, HISTORY_TYPE)["key"]
-    new_rows, is_retained = read_rows(state, data, rows.dtype, new_keys), np.isin(keys, new_keys)
-    new_rows[np.searchsorted(new_keys, keys[is_retained])] = rows[is_retained]
+    new_rows, (is_retained, positions) = read_rows(state, data, rows.dtype, new_keys), find_keys(new_keys, keys)
+    new_rows[positions] = rows[is_retained]
     return np.asarray(new_rows.view("<f2") + np.float16(0), "<f2").tobytes()  # Replaces -0.0, like `encode_histories`.
