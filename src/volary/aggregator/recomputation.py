@@ -21,8 +21,12 @@ _DOWNLOADS_PER_REPLICA = 8
 
 
 async def read_remote_blobs(client: StoreClient, kind: BlobKind, names: Sequence[str]) -> list[bytes]:
+    blobs = await client.get_sliced_updates(names) if kind is BlobKind.UPDATE else {}
+    other_names = [name for name in names if name not in blobs]
     concurrency = _DOWNLOADS_PER_REPLICA * len(client.replicas.urls)
-    return await map_concurrently(functools.partial(client.get_blob, kind), names, concurrency)
+    other_blobs = await map_concurrently(functools.partial(client.get_blob, kind), other_names, concurrency)
+    blobs.update(zip(other_names, other_blobs, strict=True))
+    return [blobs[name] for name in names]
 
 
 def list_entries(record: VersionRecord) -> list[BufferEntry]:

@@ -12,7 +12,7 @@ import math
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote
 
@@ -39,6 +39,7 @@ from volary.client.responses import (
     encode_query,
 )
 from volary.client.roster_trust import ROSTER_QUERY_TIMEOUT_SECONDS, FetchBlob, RosterTrust
+from volary.client.sliced_updates import assemble_updates
 from volary.client.storage_nodes import Admissions, StorageEndpoints
 from volary.client.transfer_meter import exclude_from_race, get_server_id
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
@@ -79,7 +80,13 @@ from volary.protocol.statements import (
     ReportsStatement,
     StateStatement,
 )
-from volary.protocol.storage import ADMISSION_HOLD_SECONDS, REGISTRATIONS_PATH, Registration, RegistrationResult
+from volary.protocol.storage import (
+    ADMISSION_HOLD_SECONDS,
+    REGISTRATIONS_PATH,
+    SLICES_PATH,
+    Registration,
+    RegistrationResult,
+)
 from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.protocol.verification import VerificationReport, VerificationReports, compute_reports_hash
 from volary.protocol.version_ranges import VersionRanges
@@ -96,6 +103,7 @@ FRESHNESS_INTERVAL_SECONDS = 60.0
 """A poll then needs a quorum's proof that its head and outcome are current, so no replica can hide news for longer."""
 
 _SLOW_CALL_SECONDS = 5.0
+_SLICE_READ_SECONDS = 30.0
 _MAX_COMPRESSED_CHUNK_SIZE = 5 * CHUNK_VALUE_COUNT
 
 
@@ -421,6 +429,18 @@ class StoreClient:
             return await self.replicas.call_any(attempt, self.timeout, buffers.get_size, rotation=rotation)
         finally:
             buffers.save_longest()
+
+    async def get_sliced_updates(self, update_ids: Sequence[str]) -> dict[str, bytes]:
+        """For an aggregator. Return the verified envelopes that the storage nodes deliver; `get_blob` has the rest."""
+
+        async def read_slices(url: str, body: bytes) -> bytes:
+            request = Request("POST", SLICES_PATH, body, server_fingerprints=self.storage.fingerprints)
+            async with asyncio.timeout(_SLICE_READ_SECONDS):
+                return await self._storage_transport.send_request(url, request, self.storage.nodes.get_abort_timeout())
+
+        if not self.storage.is_used:
+            return {}
+        return await assemble_updates(self.storage.nodes.rank_endpoints(), read_slices, self.verifier, update_ids)
 
     async def get_update_copies(self, update_id: str) -> list[bytes | None]:
         """Return each replica's envelope, or None if it answers with none. Copies can differ in their signature.

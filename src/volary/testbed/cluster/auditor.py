@@ -54,8 +54,12 @@ class Auditor:
                 group.create_task(probe.record_answers(self._get_acknowledged_id))
 
     async def recompute_versions(self) -> NoReturn:
+        is_roster_known = False
         while True:
             try:
+                if not is_roster_known:  # The replicas would otherwise assemble every update.
+                    self._client.storage.apply_roster((await self._client.get_roster())[0])
+                    is_roster_known = True
                 head = (await self._client.poll_head(self._version, POLL_SECONDS)).head
                 for encoded in await self._client.get_manifests(self._version + 1, head.version):
                     await self._recompute_version(decode_object(encoded, Manifest))
