@@ -110,6 +110,8 @@ class Evaluations:
         """The `Proposal` for which this replica is collecting signatures."""
         self._own_statement: EvaluationStatement | None = None
         self._proposal_lock = asyncio.Lock()
+        self._copy_lock = asyncio.Lock()
+        """The peers' pages repeat each other's reports, which are then verified once."""
         self._cursors: dict[tuple[str, str], ReportCursor] = {}
         """By peer and roster hash, since a report of an unlisted trainer is skipped."""
         self._quorum_times: dict[int, float] = {}
@@ -228,9 +230,10 @@ class Evaluations:
         with contextlib.suppress(UnavailableError, IntegrityError):
             data = await self._fetch_resource(peer, REPORTS_PATH, encode_object(self._cursors.get(key, ReportCursor())))
             page = decode_object(data, ReportPage)
-            for item in await self._verify_reports(page.reports):
-                if item.is_listed(roster):
-                    self.pool.add_report(item)
+            async with self._copy_lock:
+                for item in await self._verify_reports(page.reports):
+                    if item.is_listed(roster):
+                        self.pool.add_report(item)
             self._cursors = {item: cursor for item, cursor in self._cursors.items() if item[1] == key[1]}
             self._cursors[key] = page.cursor
 
