@@ -34,6 +34,7 @@ ALLOWED_ROLES = {
     ("GET", f"/v1/blobs/delta/{NAME}"): ALL_ROLES,
     ("GET", f"/v1/blobs/chunk/{NAME}"): ALL_ROLES,
     ("GET", f"/v1/blobs/update/{NAME}"): {Role.REPLICA, Role.AGGREGATOR},
+    ("POST", "/v1/update-batches"): {Role.REPLICA, Role.AGGREGATOR},
     ("GET", "/v1/snapshots/0"): ALL_ROLES,
     ("GET", "/v1/versions/0/updates"): ALL_ROLES,
     ("GET", "/v1/versions/0/block"): {Role.ADMIN, Role.REPLICA, Role.AGGREGATOR},

@@ -1,5 +1,6 @@
 """Recomputes a committed version from the objects that the store serves."""
 
+import contextlib
 import functools
 from collections.abc import Sequence
 
@@ -10,7 +11,7 @@ from volary.client.download import download_version
 from volary.client.store_client import StoreClient
 from volary.codec.snapshot import describe_snapshot
 from volary.concurrency import map_concurrently
-from volary.protocol.blobs import BlobKind
+from volary.protocol.blobs import MAX_UPDATE_BATCH_SIZE, BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
@@ -18,15 +19,35 @@ from volary.protocol.messages import SealedBuffer
 from volary.protocol.update import BufferEntry
 
 _DOWNLOADS_PER_REPLICA = 8
+_MIN_BATCHED_COUNT = 16
+_MAX_BATCHED_UPDATE_SIZE = 256 * 1024
+"""A larger update's bytes cost a replica more than its request."""
 
 
 async def read_remote_blobs(client: StoreClient, kind: BlobKind, names: Sequence[str]) -> list[bytes]:
     blobs = await client.get_sliced_updates(names) if kind is BlobKind.UPDATE else {}
     other_names = [name for name in names if name not in blobs]
+    if kind is BlobKind.UPDATE and len(other_names) >= _MIN_BATCHED_COUNT:
+        blobs |= await _read_small_updates(client, other_names)
+        other_names = [name for name in other_names if name not in blobs]
     concurrency = _DOWNLOADS_PER_REPLICA * len(client.replicas.urls)
     other_blobs = await map_concurrently(functools.partial(client.get_blob, kind), other_names, concurrency)
     blobs.update(zip(other_names, other_blobs, strict=True))
     return [blobs[name] for name in names]
+
+
+async def _read_small_updates(client: StoreClient, update_ids: Sequence[str]) -> dict[str, bytes]:
+    """Return some of them, by ID. The first one stands for the size of all."""
+    envelopes = {update_ids[0]: await client.get_blob(BlobKind.UPDATE, update_ids[0])}
+
+    async def read_batch(start: int) -> None:
+        envelopes.update(await client.get_update_batch(update_ids[start : start + MAX_UPDATE_BATCH_SIZE]))
+
+    if len(envelopes[update_ids[0]]) <= _MAX_BATCHED_UPDATE_SIZE:
+        with contextlib.suppress(RefusalError, IntegrityError):  # Release 0.8.0 has no batches.
+            starts = range(1, len(update_ids), MAX_UPDATE_BATCH_SIZE)
+            await map_concurrently(read_batch, starts, len(client.replicas.urls))
+    return envelopes
 
 
 def list_entries(record: VersionRecord) -> list[BufferEntry]:

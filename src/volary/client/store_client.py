@@ -53,7 +53,7 @@ from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.attribution import VersionUpdates
-from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.blobs import UPDATE_BATCHES_PATH, BlobKind, verify_blob
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
@@ -441,6 +441,19 @@ class StoreClient:
         if not self.storage.is_used:
             return {}
         return await assemble_updates(self.storage.nodes.rank_endpoints(), read_slices, self.verifier, update_ids)
+
+    async def get_update_batch(self, update_ids: Sequence[str]) -> dict[str, bytes]:
+        """Return verified envelopes of any of `update_ids`, by ID. Only `get_blob` can tell that one is missing."""
+
+        async def attempt(url: str, stall_timeout: float) -> dict[str, bytes]:
+            request = Request("POST", UPDATE_BATCHES_PATH, encode_object(update_ids))
+            envelopes = decode_object(await self._transport.send_request(url, request, stall_timeout), dict[str, bytes])
+            envelopes = {update_id: envelopes[update_id] for update_id in update_ids if update_id in envelopes}
+            for update_id, envelope in envelopes.items():
+                verify_blob(BlobKind.UPDATE, update_id, envelope)
+            return envelopes
+
+        return await self.replicas.call_any(attempt, self.timeout, rotation=next(self._payload_indices))
 
     async def get_update_copies(self, update_id: str) -> list[bytes | None]:
         """Return each replica's envelope, or None if it answers with none. Copies can differ in their signature.

@@ -13,6 +13,10 @@ from volary.protocol.update import (
     read_envelope_signature,
 )
 
+UPDATE_BATCHES_PATH = "/v1/update-batches"
+"""A POST of `list[update ID]` returns `dict[update ID, envelope]`, with any of them. Both are stored objects."""
+MAX_UPDATE_BATCH_SIZE = 32
+
 
 class BlobKind(StrEnum):
     CHAIN = "chain"

@@ -23,6 +23,7 @@ from volary.store.api.peers import PeerApi
 from volary.store.api.registrations import RegistrationApi
 from volary.store.api.request_limits import RequestLimits
 from volary.store.api.routes import SERVER_ROLES, Route, RouteGroup
+from volary.store.api.update_batches import UpdateBatchApi
 from volary.store.api.updates import UpdateApi
 from volary.store.api.verifications import VerificationApi
 from volary.store.commit.readmissions import Readmissions
@@ -89,6 +90,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         if replica.is_disk_full:
             raise RefusalError(Reason.DISK_FULL, f"{replica.member_id} has {replica.free_disk_bytes} bytes free")
 
+    downloads = DownloadPacer(replica.config.download_bytes_per_second, replica.peers.sent_bytes.get_rate)
     return [
         UpdateApi(
             submissions=replica.submissions,
@@ -134,9 +136,10 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             certifier=replica.certifier,
             describe_model=replica.confirmations.describe_model,
-            downloads=DownloadPacer(replica.config.download_bytes_per_second, replica.peers.sent_bytes.get_rate),
+            downloads=downloads,
             metrics=metrics,
         ),
+        UpdateBatchApi(blobs=replica.blobs, downloads=downloads, metrics=metrics),
         CertificateApi(ledger=replica.ledger, certifier=replica.certifier, confirmations=replica.confirmations),
         AdministrationApi(
             member_id=replica.member_id,
