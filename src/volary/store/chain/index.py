@@ -78,6 +78,8 @@ class ChainIndex:
         self._checkpoint_poll_time = -math.inf
         self._is_rebuilding = False
         self._hash = ""
+        self._stored_records: dict[bytes, bytes] = {}
+        """By manifest: the record of the version that this replica has last computed and stored."""
 
     async def close(self) -> None:
         await self._catch_ups.close()
@@ -297,6 +299,10 @@ class ChainIndex:
                 raise self._database.report_damage(f"the rows of version {version} differ from its blobs")
             name = manifest.parent or ""
 
+    def prepare_version(self, manifest: bytes, record: bytes) -> None:
+        """Both are on the local disk. If that version commits, indexing it needs no read."""
+        self._stored_records = {manifest: record}
+
     async def catch_up(self) -> None:
         """Index every version up to the head that the ledger's view has at the time of the call."""
         if self._hash != self._ledger.view.head.hash or self._database.is_damaged:
@@ -318,8 +324,11 @@ class ChainIndex:
         recent_version = self._recent[-1][0].version if self._recent else -1
         first = max(recent_version, head.version - RECENT_VERSION_COUNT) + 1
         manifests = database.get_manifests(first, head.version, self.segments.catalog.last_segment)
-        versions = await map_concurrently(functools.partial(self._load_recent_version, head.version), manifests)
-        self._recent.extend(filter(None, versions))
+        if len(manifests) == 1 and (record := self._stored_records.pop(manifests[0], None)):
+            self._recent.append((self._decode_manifest(manifests[0]), decode_object(record, VersionRecord)))
+        else:
+            load_version = functools.partial(self._load_recent_version, head.version)
+            self._recent.extend(filter(None, await map_concurrently(load_version, manifests)))
         self._is_rebuilding, self._hash = False, head.hash
         return requests
 
@@ -344,7 +353,7 @@ class ChainIndex:
                 await self._find_checkpoint(head_version, manifest_hash, page)
             if catalog.segments != self.segments.catalog.segments:
                 return False
-            loading = load_page(self._blobs, self._peers, manifest_hash, max_count, self._ledger.view.lost_records)
+            loading = self._load_page(manifest_hash, max_count)
             if page:
                 write = functools.partial(self._write_page, page, needs_pack, is_first, is_last=False)
                 (page, needs_pack), _ = await asyncio.gather(loading, self._run_write(write))
@@ -364,6 +373,11 @@ class ChainIndex:
             self._outcome_tables.clear()
         await self._run_write(lambda: self._write_page(page, needs_pack, is_first, is_last=True))
         return True
+
+    async def _load_page(self, manifest_hash: str, max_count: int) -> tuple[Page, bool]:
+        if page := [item for item in self._stored_records.items() if compute_hash(item[0]) == manifest_hash]:
+            return page, False
+        return await load_page(self._blobs, self._peers, manifest_hash, max_count, self._ledger.view.lost_records)
 
     async def _find_checkpoint(self, head_version: int, parent_hash: str, page: Page) -> None:
         """Adopt a peer's, or else the local segments that end at `parent_hash` or in `page`, which are ancestors."""

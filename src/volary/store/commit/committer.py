@@ -140,6 +140,7 @@ class Committer:
         async def store_blobs() -> None:
             with contextlib.suppress(RefusalError):
                 await self._blobs.store_locally(*_list_blobs(result))
+                self._chain.prepare_version(result.manifest, result.record)
 
         def forget_failure(task: asyncio.Task[None]) -> None:
             if (task.cancelled() or task.exception()) and self._local_write == (result, task):

@@ -7,6 +7,7 @@ Invariant: the published head is committed and indexed, and within an epoch it o
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from volary.concurrency import RETRYABLE_ERRORS, Notifier, PacedNotifier
@@ -42,7 +43,17 @@ class Publication:
 
 
 class Publisher:
-    def __init__(self, signer: Signer, ledger: Ledger, chain: ChainIndex, pacing: Pacing) -> None:
+    def __init__(
+        self,
+        signer: Signer,
+        ledger: Ledger,
+        chain: ChainIndex,
+        pacing: Pacing,
+        start_certification: Callable[[HeadStatement], object] = lambda _: None,
+    ) -> None:
+        self._start_certification = start_certification
+        self._quorum_poll_count = 0
+        """Of the waiting polls that will need the next head's certificate."""
         self._signer = signer
         self._ledger = ledger
         self._chain = chain
@@ -91,6 +102,8 @@ class Publisher:
             self._observe_merges(self.publication.head.version if self.publication else 0)
             self.publication = Publication(head, statement, self._signer.sign(statement), manifest, outcomes)
             self._lag_start_time = math.inf
+            if self._quorum_poll_count:  # A woken poll first waits for its turn among the members' requests.
+                self._start_certification(statement)
         self._publication_time = view_time
 
     def _observe_merges(self, previous_version: int) -> None:
@@ -144,7 +157,11 @@ class Publisher:
             timeout = deadline - asyncio.get_running_loop().time()
             if is_news or timeout <= 0:
                 return publication
-            await changed.wait(timeout)
+            self._quorum_poll_count += query.needs_quorum
+            try:
+                await changed.wait(timeout)
+            finally:
+                self._quorum_poll_count -= query.needs_quorum
 
     def _get_publication(self) -> Publication:
         self.check_ready()

@@ -15,7 +15,7 @@ from volary.concurrency import REQUEST_STAGGER_SECONDS, RETRYABLE_ERRORS, Batche
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
-from volary.protocol.messages import Acknowledgement
+from volary.protocol.messages import Acknowledgement, HeadStatement
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Signature, Signed
 from volary.protocol.statements import ModelStatement, OutcomeStatement
@@ -42,6 +42,10 @@ _MAX_QUEUED_COUNT = 8 * MAX_BATCH_SIZE
 _MAX_RETRY_DELAY_SECONDS = 0.2
 _REFUTATION_TIMEOUT_SECONDS = 1.5
 _CACHED_CERTIFICATE_COUNT = 64
+
+
+class _FreshHead:
+    """Names the queue of the heads with a nonce. They wait for the ledger's quorum, which a new head need not."""
 
 
 class RefutedError(UnavailableError):
@@ -102,6 +106,12 @@ class Certifier:
 
     async def certify_once(self, statement: Statement, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> Signed:
         """Like `certify`, for a statement that stays true. Callers share the work, which outlives a cancelled one."""
+        return await asyncio.shield(self.start_certification(statement, timeout))
+
+    def start_certification(
+        self, statement: Statement, timeout: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> asyncio.Task[Signed]:
+        """Return the task that the calls of `certify_once` share."""
         key = (self._membership.hash, encode_object(statement))
         task = self._cache.pop(key, None)
         if task is None or (task.done() and (task.cancelled() or task.exception())):
@@ -111,7 +121,7 @@ class Certifier:
         self._cache[key] = task
         if len(self._cache) > _CACHED_CERTIFICATE_COUNT:
             del self._cache[next(iter(self._cache))]
-        return await asyncio.shield(task)
+        return task
 
     async def is_refuted(self, statement: ModelStatement) -> bool:
         """Return whether a reachable signer contradicts `statement`, and no quorum confirms it."""
@@ -130,7 +140,8 @@ class Certifier:
         unsigned = Signed(encode_object(statement), b"", b"", self._chain_id)
         signatures: dict[str, Signature] = {}
         verdicts: dict[str, Verdict] = {}
-        request = type(statement), unsigned.body
+        is_fresh_head = isinstance(statement, HeadStatement) and statement.nonce
+        request = _FreshHead if is_fresh_head else type(statement), unsigned.body
         backoffs: defaultdict[str, Backoff] = defaultdict(lambda: Backoff(timeout, max_delay=_MAX_RETRY_DELAY_SECONDS))
         plan = self._preferences[type(statement)].plan_requests(self._select_signers(quorum), quorum.threshold)
         tasks = {self._ask_signer(member_id, *request): member_id for member_id in plan.first_ids}

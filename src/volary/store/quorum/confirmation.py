@@ -126,8 +126,9 @@ class Confirmations:
     async def _catch_up(self, statements: Sequence[Statement]) -> None:
         """A read from the ledger's quorum costs two round trips, so it is skipped if the local member suffices."""
         is_lasting = None not in map(_get_subject_version, statements)
-        # A seal may have been amended, which keeps its version.
-        if is_lasting and any(isinstance(item, StepStatement) or self._is_ahead(item) for item in statements):
+        # Without the watch, the view may lack an amendment of the seal, which keeps its version.
+        is_unwatched_step = not self.ledger.is_watching and any(isinstance(item, StepStatement) for item in statements)
+        if is_lasting and (is_unwatched_step or any(map(self._is_ahead, statements))):
             await self.ledger.refresh_locally()
         if not is_lasting or any(map(self._is_ahead, statements)):
             await self.ledger.refresh(barrier=False)

@@ -178,7 +178,7 @@ class Replica:
             self.supervisor,
         )
         self.pacing = Pacing(ledger)
-        self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
+        self.publisher = Publisher(self.signer, ledger, chain, self.pacing, self.certifier.start_certification)
         self.fresh_heads = FreshHeads(self.publisher, self.certifier)
         self.snapshots = Snapshots(
             config.data_directory / "snapshots", layout, chain, blobs, self.peers, self._is_snapshot_refuted
