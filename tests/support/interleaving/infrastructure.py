@@ -152,6 +152,9 @@ class MemoryDisk:
     def list_names(self, kind):
         return set(self.blobs[kind])
 
+    def select_missing(self, kind, names):
+        return set(names) - self.blobs[kind].keys()
+
     def list_locations(self):
         return {name: self._locations[name] for name in self.blobs[BlobKind.UPDATE]}
 
