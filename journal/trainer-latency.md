@@ -18,6 +18,8 @@ At full size the head took 0.2 s to reach a trainer, the delta 0.5 s, and the lo
 | The witness is overwritten in place, in two files in turn. It precedes every download, and was a new file with two fsyncs. Median of 200, three runs | 2.3 to 3.1 ms, 1.4 ms of CPU | 0.8 to 1.2 ms, 0.7 ms of CPU |
 | A version that commits during an upload no longer causes a request for the outcome, for which a quorum signs. The polls carry it. 30 trainers, five replicas | 74 requests for 307 updates | 5 for 327 |
 | A trainer that is several versions behind uses the manifests that its polls have verified | One round trip for each such download | None |
+| A start reuses the first poll's proof of the roster, and takes version 0's chunk hashes from the genesis | 7 stages in sequence, 4 of them with a quorum's signatures | 5 and 2 |
+| The connection for downloads is opened before the first version | A handshake at each bank's first deltas | None. Not measured alone |
 | No checkpoint of a version 0 that the program has created itself | 4 GB at the stand-in's start | None |
 | A start checks 16 old marks in `/dev/shm` instead of all | 25 ms with 2,000 marks | One listing |
 

@@ -312,3 +312,16 @@ async def test_missing_endpoint_names_the_upgrade_order(cluster):
     client = await cluster.connect(cluster.admin_id)
     with pytest.raises(RefusalError, match="upgrade the replicas before their clients"):
         await client._call(Request("GET", "/v1/later-endpoint"))
+
+
+@pytest.mark.parametrize(("proof_seconds", "is_hint_true", "expected"), [(600, True, 1), (0, True, 2), (600, False, 2)])
+async def test_first_poll_proves_the_roster_only_while_that_is_recent(
+    cluster, monkeypatch, proof_seconds, is_hint_true, expected
+):
+    monkeypatch.setattr("volary.client.store_client.ROSTER_PROOF_SECONDS", proof_seconds)
+    client, urls = await connect_in_order(cluster, cluster.urls), []
+    fetch_roster = client._trust.fetch_roster
+    monkeypatch.setattr(client._trust, "fetch_roster", lambda url, *args: urls.append(url) or fetch_roster(url, *args))
+    roster_hash = (await client.poll_head()).response.roster_hash
+    await client.follow_roster(roster_hash if is_hint_true else "")
+    assert (client.roster, len(urls)) == (cluster.consortium.roster, expected)

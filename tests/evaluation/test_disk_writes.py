@@ -8,6 +8,7 @@ import pytest
 
 from tests.evaluation.test_continuity import BACKDOORED, GOOD, LAYOUT, RUINED, Bank
 from volary.client.download import LocalModel
+from volary.protocol.errors import IntegrityError
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.trainer import evaluation, model_history
 from volary.trainer.model_files import ModelFile
@@ -120,3 +121,15 @@ def test_large_roster_delays_the_scoring_once_and_saves_later(tmp_path, monkeypa
     assert bank.reporter.score_due_version(LAYOUT) and not (bank.directory / "references.1").exists()
     bank.reporter.save_references(LAYOUT)
     assert (bank.directory / "references.1" / "401").read_bytes() == model.values.tobytes()
+
+
+def test_empty_delta_file_is_not_an_empty_delta(tmp_path):
+    model = LocalModel(SimpleNamespace(tensor_shapes=LAYOUT.tensor_shapes), np.array(GOOD, np.float32))
+    history = ModelHistory(tmp_path, model, 512)
+    for version, delta in enumerate([None, b""]):
+        history.record_version(version, delta)
+    history.rebuild_version(LAYOUT, 1).read_into(values := np.empty(LAYOUT.size, np.float32), 0)
+    assert tuple(values) == GOOD
+    (tmp_path / "1.delta").write_bytes(b"")
+    with pytest.raises(IntegrityError, match="is empty"):
+        history.rebuild_version(LAYOUT, 1)

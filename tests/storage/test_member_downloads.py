@@ -8,6 +8,7 @@ from tests.support.storage import ShardedCluster
 from volary.aggregator.recomputation import read_remote_blobs
 from volary.client import sliced_updates
 from volary.client.failover import Endpoint
+from volary.identity.certificates import STORAGE_DNS_NAME
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
@@ -59,3 +60,16 @@ async def test_downloads_get_what_the_uploads_leave_of_the_link(tmp_path):
             await gateway.maintain_resources()
             shares.append(gateway.api.downloads.fixed_rate / link_rate)
     assert shares == pytest.approx([0.75, 0.45, 0.25])
+
+
+async def test_first_download_uses_the_prepared_connection(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        await cluster.wait_for_outcomes(await cluster.submit_updates(cluster.trainer_ids[:3]))
+        client = await cluster.get_client(cluster.trainer_ids[0])
+        await client._storage_transport.aclose()
+        client._storage_transport = client._create_transport(STORAGE_DNS_NAME)
+        pool = client._storage_transport._pool
+        await client.prepare_download(lambda: not any(pool._idle.values()))
+        [connection] = pool._connections
+        await client.get_blob(BlobKind.DELTA, (await client.poll_head()).manifest.delta_hash)
+        assert connection.is_reused

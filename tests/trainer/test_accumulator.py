@@ -151,3 +151,22 @@ def test_state_tensors_rebase_as_values_and_leave_no_residual(monkeypatch, max_b
         assert values.tolist() == [8, 5, 0]
     accumulator.restore_payload(delta)
     assert accumulator.extract_residual().tolist() == [9, 0, 0]
+
+
+@pytest.mark.parametrize("max_base_copy_size", [0, 10**6])
+def test_failed_write_to_a_device_does_not_turn_the_delta_into_work(monkeypatch, max_base_copy_size):
+    class DeviceParameters(ArrayParameters):
+        def read_tensor(self, name):
+            return super().read_tensor(name).copy()
+
+        def is_exact(self, name):
+            return True
+
+    monkeypatch.setattr(accumulator_module, "MAX_BASE_COPY_SIZE", max_base_copy_size)
+    layout, model = Layout([("weight", (100,))]), np.zeros(100, np.float32)
+    accumulator = WorkAccumulator(layout, parameters := DeviceParameters(layout.split(model.copy())))
+    accumulator.load_model(model)
+    apply_delta(layout, model, delta := encode_delta(layout, np.ones(100), 1000))
+    with mock.patch.object(parameters, "write_tensor", side_effect=RuntimeError), pytest.raises(RuntimeError):
+        accumulator.rebase_work(model, [delta])
+    assert not accumulator.extract_residual().any()

@@ -273,6 +273,8 @@ async def plan_route(
         start, *steps = await chain.get_entries(snapshot.version, version)
         return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps), lost_versions)
 
+    if version == 0:
+        return await create_route(model.genesis.snapshot)
     snapshot_routes = [await create_route(snapshot := await chain.fetch_snapshot(version))]
     if position is None and oldest_version == 0 and snapshot.version > 0:
         routes.append(await create_route(model.genesis.snapshot))

@@ -10,10 +10,11 @@ import asyncio
 import contextlib
 import functools
 import secrets
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
-from typing import TypeAlias, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 from volary.client.responses import MAX_MESSAGE_SIZE, MAX_ROSTER_SIZE, check_nonce, decode_json, encode_query
 from volary.client.saved_roster import get_roster_path, read_newest_roster, read_trusted_roster, write_trusted_roster
@@ -58,6 +59,14 @@ class _Claim:
     """Several URLs may lead to one replica."""
 
 
+class RosterProof(NamedTuple):
+    """A result of `fetch_roster`."""
+
+    start_time: float
+    roster: Roster
+    signed: Signed
+
+
 class RosterTrust:
     def __init__(
         self,
@@ -72,6 +81,7 @@ class RosterTrust:
         """Of `trusted`, unless that was loaded from a file without it."""
         self.superseded_roster: Signed | None = None
         """The last one of the previous epoch, if the restore may have lost it."""
+        self.last_proof: RosterProof | None = None
         self._verifier = verifier
         self._read_path = read_path
         self._list_urls = list_urls
@@ -131,14 +141,15 @@ class RosterTrust:
 
         Only the trusted quorum can prove an older one, which means that the store has lost a roster change.
         """
-        claim = await self._read_claim(url)
+        start_time, claim = time.monotonic(), await self._read_claim(url)
         self._load_saved_roster()
         is_known = self.signed_roster is not None and compute_roster_hash(self.signed_roster) == claim.roster_hash
         if claim.state is None or (not is_known and self._count_trusted_signers(claim) < _HONEST_WITNESS_COUNT):
             with exclude_from_race():
                 await self._adopt_other_claims(claim)
         signed = await self._adopt_claim(claim, fetch_blob)
-        return decode_object(signed.body, Roster), signed
+        self.last_proof = RosterProof(start_time, decode_object(signed.body, Roster), signed)
+        return self.last_proof.roster, signed
 
     async def _read_claim(self, url: str) -> _Claim:
         query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16))

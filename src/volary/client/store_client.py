@@ -188,6 +188,11 @@ class StoreClient:
             await transport.aclose()
             await storage_transport.aclose()
 
+    async def prepare_download(self, is_needed: Callable[[], bool]) -> None:
+        """Keep a connection to a storage node open for `get_blob` while `is_needed`."""
+        path = UploadPath(self._storage_transport, self.storage.nodes, has_padding=False)
+        await path.maintain_connection(lambda: self.storage.is_used and is_needed())
+
     async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
         """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.
 
@@ -524,7 +529,11 @@ class StoreClient:
 
         A long-running client calls it after each poll.
         """
-        start_time = time.monotonic()
+        start_time, proof = time.monotonic(), self._trust.last_proof
+        is_recent = proof is not None and start_time - proof.start_time < ROSTER_PROOF_SECONDS
+        if self.roster is None and proof and is_recent and compute_roster_hash(proof.signed) == roster_hash:
+            await self._apply_roster(proof.roster, proof.signed)  # The first poll has needed it.
+            self._roster_proof_time = proof.start_time
         if roster_hash != self._roster_hash or start_time - self._roster_proof_time >= ROSTER_PROOF_SECONDS:
             current = await self.replicas.call_any(
                 lambda url, _: self._trust.fetch_roster(url, fetch_blob), self.timeout

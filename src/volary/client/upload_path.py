@@ -26,7 +26,8 @@ _FAILOVER_SPREAD_SECONDS = 30.0
 
 
 class UploadPath:
-    def __init__(self, transport: Transport, replicas: ReplicaSet) -> None:
+    def __init__(self, transport: Transport, replicas: ReplicaSet, has_padding: bool = True) -> None:
+        self._body_sizes = _BODY_SIZES if has_padding else ()
         self._transport = transport
         self._replicas = replicas
         self._active_count = 0
@@ -55,7 +56,7 @@ class UploadPath:
 
     async def _grow_congestion_window(self, url: str) -> None:
         await self._send_padding(url, 0)
-        for size in _BODY_SIZES:
+        for size in self._body_sizes:
             if self._active_count or await self._send_padding(url, size) > _MAX_REQUEST_SECONDS:
                 return
 

@@ -187,8 +187,7 @@ class WorkAccumulator:
             del self._is_subtracted[name]
             current.reshape(-1)[indices] = tensor.model_values
             self._tensors[name].reshape(-1)[indices] = tensor.work * np.float32(decay) - tensor.model_values
-            self._is_subtracted[name] = True
-            self._parameters.write_tensor(name, current)
+            self._write_changed_view(name, current)
             self._rows.record_load(name, tensor.indices[tensor.work != 0])
         self._untrained_hashes = {name: work.tensors[name].model_checksum for name in self._names_by_size}
         self.lookahead, self.is_loaded = NO_LOOKAHEAD, True
@@ -346,8 +345,7 @@ class WorkAccumulator:
             del self._is_subtracted[name]
             lookahead = offsets[0] if offsets else _NO_CHANGE
             checksum = _native.rebase_parameters(self._tensors[name], current, base, model_tensor, *lookahead)
-            self._is_subtracted[name] = True
-            self._parameters.write_tensor(name, current)
+            self._write_changed_view(name, current)
             return checksum
         work = current - base
         self._add_tensor(name, current)
@@ -389,9 +387,20 @@ class WorkAccumulator:
             return self._subtract_tensor(name, self._parameters.read_tensor(name))
         del self._is_subtracted[name]
         checksum_changes = [self._transfer_entries(self._tensors[name], current, *change) for change in changes]
-        self._is_subtracted[name] = True
-        self._parameters.write_tensor(name, current)
+        self._write_changed_view(name, current)
         return add_checksums([checksum, *checksum_changes])
+
+    def _write_changed_view(self, name: str, current: FloatArray) -> None:
+        """The vector already has `current` subtracted. If that is a device's copy, a failed write makes them differ."""
+        try:
+            self._parameters.write_tensor(name, current)
+        except BaseException:
+            if self._passes.compute_checksum(current) == self._passes.compute_checksum(
+                self._parameters.read_tensor(name)
+            ):
+                self._is_subtracted[name] = True
+            raise
+        self._is_subtracted[name] = True
 
     def _transfer_entries(
         self, offsets: FloatArray, current: FloatArray, indices: NDArray[np.uint32], values: FloatArray, factor: float

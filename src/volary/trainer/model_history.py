@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from volary.client.download import LocalModel, Position
 from volary.client.undo_log import UndoLog
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import apply_delta
+from volary.codec.sparse import apply_delta, create_payload
 from volary.files import sync_directory
 from volary.protocol.chain import Rollback
 from volary.protocol.encoding import Buffer
@@ -67,7 +67,9 @@ class HistoryReader:
             if (byte_count := file.readinto(values.data)) != values.nbytes:
                 raise IntegrityError(f"read {byte_count} bytes of {file.name}, expected {values.nbytes}")
         for delta_version in range(start + 1, version + 1):
-            apply_delta(layout, values, self._get_path(delta_version, "delta").read_bytes())
+            if not (delta := self._get_path(delta_version, "delta").read_bytes()):
+                raise IntegrityError(f"the file of the delta of version {delta_version} is empty")
+            apply_delta(layout, values, delta)
 
     def sync_version(self, version: int) -> None:
         """Make the files of `version` durable, or raise OSError or IntegrityError."""
@@ -109,7 +111,7 @@ class ModelHistory(HistoryReader):
             if shutil.disk_usage(self._directory).free < _RESERVED_MODEL_COUNT * self._model.values.nbytes:
                 self.needs_deletion |= version % VERSIONS_PER_SEGMENT == 0
             elif delta is not None and start is not None and version - start < VERSIONS_PER_SEGMENT:
-                _overwrite_file(self._get_path(version, "delta"), delta)
+                _overwrite_file(self._get_path(version, "delta"), delta or create_payload(self._model.layout, (), 0))
             else:
                 _overwrite_file(self._get_path(version, "model"), self._model.values.data)
                 self._segment_starts.add(version)

@@ -174,6 +174,9 @@ class Session:
                 sender = UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder)
                 group.create_task(sender.run())
                 group.create_task(sender.maintain_upload_path())
+                # Every bank fetches the first delta at the same moment, and each from a new connection otherwise.
+                first_version = shared.head.head.version
+                group.create_task(shared.client.prepare_download(lambda: shared.head.head.version == first_version))
                 self._is_connected = True
                 shared.notify_change()
 
