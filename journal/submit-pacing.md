@@ -30,6 +30,11 @@ In the closed loop of `tests/store/test_submit_pacer.py` (1,000 trainers, a vers
 A gain of 0.2 instead of 0.5 left queues of 0.8 to 1.3 s. A decline of 0.1 s a second instead of 0.25 used only 75% of a weak store.
 The interval starts short, so a store of 100 saves a second first queues for up to 10 s, and needs 40 s to recover.
 
+## One slow upload
+
+The interval is also at least 4 uploads, which protects a shared link. At full size, one replica on a slow machine delayed a tenth of the acknowledgements by over 1.2 s, and each of those
+trainers then waited 5 to 14 s. The rule now takes the faster of the last two uploads. A saturated link makes both slow.
+
 ## Only the first versions are faster
 
 Running at the store's capacity for ever would make a version every second. `max_staleness` of 128 would then pass in two minutes instead of five, and refuse loops that work today.

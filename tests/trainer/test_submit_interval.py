@@ -77,6 +77,14 @@ def test_store_interval_reaches_the_trainer(tmp_path, monkeypatch):
         assert time.monotonic() - start_time >= 1
 
 
+def test_only_repeated_slow_uploads_lengthen_the_interval():
+    timer = start_timer(10, 1_100_000)
+    timer.record_update(10, 10, 30_000, 0.2)
+    assert timer.get_due_time(8) == 15
+    timer.record_update(15, 10, 30_000, 8)
+    assert timer.get_due_time(6) == 27
+
+
 def test_late_update_is_full_and_the_next_is_reduced_again():
     timer = start_timer(10, 1_100_000)
     assert not timer.is_update_reduced(20, 0)

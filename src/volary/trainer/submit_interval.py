@@ -38,6 +38,7 @@ class SubmitTimer:
         self._start_time, self._trainer_count, self._payload_size, self._full_size = math.inf, 0, 0, 0
         self._version, self._store_seconds = math.inf, 0.0
         self._rng, self._store_share = random.Random(first_share), 1.0
+        self._previous_upload_seconds = math.inf
 
     def record_head(self, version: int, store_seconds: float) -> None:
         """`store_seconds` is the interval that a replica asks for. It is unsigned, so it has a limit."""
@@ -51,7 +52,7 @@ class SubmitTimer:
     def record_update(self, now: float, trainer_count: int, payload_size: int, upload_seconds: float) -> None:
         is_late = now > self._start_time + FIRST_SHARE_RANGE[1] * self._get_interval(upload_seconds)
         self._share = self._first_share if is_late else 1.0
-        self._store_share = self._rng.uniform(*STORE_SHARE_RANGE)
+        self._store_share, self._previous_upload_seconds = self._rng.uniform(*STORE_SHARE_RANGE), upload_seconds
         self._start_time, self._trainer_count, self._payload_size = now, trainer_count, payload_size
 
     def get_due_time(self, upload_seconds: float) -> float:
@@ -65,7 +66,8 @@ class SubmitTimer:
     def _get_interval(self, upload_seconds: float) -> float:
         size_share = REDUCED_SHARE if self._can_reduce(upload_seconds) else 1.0
         payload_size = min(self._payload_size, size_share * self._full_size)
-        return max(self._get_min_interval(), _compute_link_interval(payload_size, size_share * upload_seconds))
+        link_seconds = min(upload_seconds, self._previous_upload_seconds)  # One slow upload may be the store's.
+        return max(self._get_min_interval(), _compute_link_interval(payload_size, size_share * link_seconds))
 
     def _get_min_interval(self) -> float:
         default_seconds = MIN_INTERVAL_SECONDS * compute_interval_share(self._version)

@@ -15,6 +15,7 @@ from rich.console import Console
 from threadpoolctl import threadpool_limits
 
 from volary.client.store_client import StoreClient
+from volary.concurrency import map_concurrently
 from volary.configuration import load_config
 from volary.files import write_file_atomically
 from volary.limits import raise_descriptor_limit
@@ -43,6 +44,7 @@ from volary.testbed.output import RunPaths, lock_directory
 from volary.testbed.runner import check_memory, get_first_error, run_in_background
 
 _SHUTDOWN_SECONDS = 0.5
+_LOOKUP_CONCURRENCY = 4
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -176,10 +178,13 @@ class Machine:
             item.update_id for item in events if isinstance(item, OutcomeEvent) and item.state in final_states
         }
         trainer_ids = {event.update_id: event.trainer for event in events if isinstance(event, AckEvent)}
-        for update_id in sorted(trainer_ids.keys() - resolved_ids):
+
+        async def resolve_update(update_id: str) -> None:
             # One member for all machines would exceed a replica's limit of connections per member.
             async with StoreClient(cluster.create_client_config(trainer_ids[update_id])) as client:
                 await record_outcome(client, cluster.history, update_id)
+
+        await map_concurrently(resolve_update, sorted(trainer_ids.keys() - resolved_ids), _LOOKUP_CONCURRENCY)
 
     def _save_result(self) -> None:
         write_file_atomically(self._result_path, msgspec.json.encode(self._result))
