@@ -25,6 +25,20 @@ At full size the head took 0.2 s to reach a trainer, the delta 0.5 s, and the lo
 
 The test bed's process server also imports five modules that libraries load at their first use, as it does all others. That saves each of its trainers about 35 ms at the start, and a real trainer nothing.
 
+## A slow replica
+
+In a later run at full size, the head's p99 was 6 s. Exactly a fifth of the trainers ever missed versions, in banks whose other trainers were on time: one replica's machine was slow.
+Its heads came 1 to 3 s late, and some polls only ended with the client's failover after 7 s. Nothing moved the others away, since a held poll has no expected duration.
+
+A trainer now leaves a replica if a head arrives over 0.5 s after another trainer of the bank has asked its relay for that version's delta. No peer knows the hash before the step has ended, and a false move costs one handshake.
+Each trainer has such a sample in one of as many versions as the bank has trainers. Without storage nodes, its submits and downloads already time the replica.
+
+| Other signal | Why not |
+|---|---|
+| The time since the seal | It includes the step, and another machine's clock |
+| A skipped version | It shows only delays of a whole version, and a slow link or an overloaded store causes it at every replica |
+| One relay per bank for all deltas, which would also keep one connection warm | A relay at the minimum rate would then delay every version |
+
 ## Bytes beside the payloads
 
 With five replicas, from the kernel's counters, including TLS:

@@ -65,6 +65,8 @@ class BlobCache:
         """The duration of the last download of any size."""
         self.saved_deltas: SavedDeltas | None = None
         """Those on this trainer's disk, which outlast a restart."""
+        self.request_times: dict[str, float] = {}
+        """When the newest downloads began, by the blob's name."""
         self._client = client
         self._blobs: OrderedDict[tuple[BlobKind, str], bytes] = OrderedDict()
         self._downloads: dict[tuple[BlobKind, str], _Download] = {}
@@ -107,6 +109,9 @@ class BlobCache:
             if not task.cancelled():
                 task.exception()
 
+        self.request_times.setdefault(name, time.monotonic())
+        if len(self.request_times) > _MAX_DOWNLOAD_COUNT:
+            del self.request_times[next(iter(self.request_times))]
         received = bytearray()
         task = asyncio.create_task(self._download_blob(kind, name, received))
         task.add_done_callback(remove_download)

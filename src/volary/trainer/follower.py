@@ -29,6 +29,7 @@ from volary.trainer import delta_cache, model_history
 from volary.trainer.decoded_deltas import prepare_delta
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import AppliedEvent, ReadEvent
+from volary.trainer.late_heads import LateHeadCheck
 from volary.trainer.shared import SharedState
 from volary.trainer.state import VectorFile
 
@@ -65,9 +66,9 @@ def select_poll_timeout(response: HeadResponse, head_age_seconds: float, has_upd
     return _SHORT_POLL_SECONDS if may_starve or buffer_size <= _SMALL_BUFFER_SIZE else POLL_SECONDS
 
 
-async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
+async def follow_head(shared: SharedState, follower: "ModelFollower", relay: Relay | None) -> None:
     """Long-poll the head. A new head is saved before anything else sees it, so a restart never reads a lower one."""
-    change_time = time.monotonic()
+    change_time, late_heads = time.monotonic(), relay and LateHeadCheck(relay.cache)
 
     async def poll_head() -> VerifiedHead:
         head, update = shared.head, shared.outbox
@@ -75,7 +76,11 @@ async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
         update_id, polled = update.update_id if update else None, head.response.outcome
         if polled is not None and polled.update_id == update_id and polled.version is not None:
             update_id = None  # The sender has its outcome, and the store then reports that of the next update.
-        return await shared.client.poll_head(head.head.version, timeout, head.response.is_starving, update_id)
+        start_time, endpoints = time.monotonic(), shared.client.replicas.rank_endpoints()
+        result = await shared.client.poll_head(head.head.version, timeout, head.response.is_starving, update_id)
+        if late_heads and result.head != head.head and shared.client.storage.is_used:
+            late_heads.check_poll(endpoints[0], result.manifest, start_time, time.monotonic())
+        return result
 
     def is_download_current() -> bool:
         return not shared.is_model_requested or follower.model_version >= shared.head.head.version - 1

@@ -165,7 +165,7 @@ class Session:
             )
             self._follower.keep_history(config.history_versions)
             async with asyncio.TaskGroup() as group:
-                group.create_task(follow_head(shared, self._follower))
+                group.create_task(follow_head(shared, self._follower, relay))
                 group.create_task(follow_roster(shared, relay, roster_confirmed := asyncio.Event()))
                 group.create_task(follow_starvation(shared))
                 group.create_task(self._follower.run())
