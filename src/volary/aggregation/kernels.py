@@ -18,7 +18,7 @@ from volary.aggregation.arithmetic import Table
 from volary.aggregation.compact_slice import compact_slice
 from volary.aggregation.exchange import Arrays, Reduction
 from volary.aggregation.shard import Shard
-from volary.aggregation.sketches import Sketches, SlicedSketches, allocate_rows
+from volary.aggregation.sketches import Probe, Sketches, SlicedSketches, allocate_rows
 from volary.aggregation.slice_kernels import MAX_FACTOR, SliceBatch
 from volary.aggregation.threads import Job, run_jobs
 from volary.codec.layout import FloatArray, Layout
@@ -98,11 +98,17 @@ class UpdateBatch:
         return _unpack_statistics(self.shard.collective.run_reduction(reduction)[0])
 
     def compute_sliced_sketches(
-        self, seeds: Sequence[bytes], scales: ArrayLike, limits: ArrayLike, slice_widths: ArrayLike
+        self,
+        seeds: Sequence[bytes],
+        scales: ArrayLike,
+        limits: ArrayLike,
+        slice_widths: ArrayLike,
+        probe: Probe | None = None,
     ) -> list[SlicedSketches]:
         """Return the updates' sketches under the hash of each of up to four `seeds`, decoding the payloads once.
 
         Each width is a power of two up to 65,536. A model that fits in it is sketched without collisions.
+        `probe` is for the last seed.
         """
         return sketch_slices(
             self.shard,
@@ -111,6 +117,7 @@ class UpdateBatch:
             self._broadcast_table(scales),
             self._broadcast_table(limits),
             slice_widths,
+            probe,
         )
 
     def compute_sketches(
@@ -218,23 +225,36 @@ def scan_payloads(shard: Shard, payloads: Sequence[Payload]) -> list[SliceBatch]
 
 
 def sketch_slices(
-    shard: Shard, batches: Sequence[SliceBatch], seeds: Sequence[bytes], scales: Table, limits: Table, widths: ArrayLike
+    shard: Shard,
+    batches: Sequence[SliceBatch],
+    seeds: Sequence[bytes],
+    scales: Table,
+    limits: Table,
+    widths: ArrayLike,
+    probe: Probe | None = None,
 ) -> list[SlicedSketches]:
     """Like `UpdateBatch.compute_sliced_sketches`, for the result of `scan_payloads`. It needs no exchange."""
     slice_widths = np.minimum(np.broadcast_to(widths, len(seeds)), 1 << (shard.layout.size - 1).bit_length())
     hashes = np.column_stack([[np.frombuffer(blake3(seed).digest(8), "<u4") for seed in seeds], slice_widths])
+    probe_row = probe.create_row(int(slice_widths[-1])) if probe else np.empty(0, np.int16)
+    stored_count = len(seeds) - (probe is not None and not probe.retains_rows)
+    stored_widths = slice_widths * (np.arange(len(seeds)) < stored_count)
     update_count, shape = len(scales), (len(batches), len(seeds), len(scales))
-    rows = allocate_rows((len(batches), update_count * int(slice_widths.sum())))
-    units, squares, jobs = np.empty(shape), np.empty(shape, np.int32), []
-    for index, batch in enumerate(batches):
-        tensors, results = batch.model_slice.tensors, (rows[index], units[index], squares[index])
-        jobs.append(batch.sketch_updates(hashes.astype(np.uint32), scales[:, tensors], limits[:, tensors], *results))
-    run_jobs(jobs, shard.thread_count)
+    rows = allocate_rows((len(batches), update_count * int(stored_widths.sum())))
+    units, squares, products = np.empty(shape), np.empty(shape, np.int32), np.empty(shape[::2], np.int32)
+
+    def create_job(index: int, batch: SliceBatch) -> Job:
+        tables = scales[:, batch.model_slice.tensors], limits[:, batch.model_slice.tensors]
+        results = rows[index], units[index], squares[index], products[index]
+        return batch.sketch_updates(*tables, hashes.astype(np.uint32), stored_count, probe_row, results)
+
+    run_jobs([create_job(index, batch) for index, batch in enumerate(batches)], shard.thread_count)
     squared_norms, sketches = squares * np.square(units), []
-    for index, hash_rows in enumerate(np.split(rows, update_count * np.cumsum(slice_widths[:-1]), axis=1)):
-        width = int(slice_widths[index])
-        parts = list(map(Sketches, hash_rows.reshape(len(batches), update_count, width), units[:, index]))
-        sketches.append(SlicedSketches(shard, parts, width, list(squared_norms[:, index])))
+    for index, hash_rows in enumerate(np.split(rows, update_count * np.cumsum(stored_widths[:-1]), axis=1)):
+        parts = map(Sketches, hash_rows.reshape(len(batches), update_count, stored_widths[index]), units[:, index])
+        sketches.append(SlicedSketches(shard, list(parts), int(slice_widths[index]), list(squared_norms[:, index])))
+    if probe:
+        sketches[-1].probe_products = probe_row, products
     return sketches
 
 

@@ -11,7 +11,7 @@ from volary.aggregation.arithmetic import divide_or_zero, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Table, sketch_delta
-from volary.aggregation.sketches import SlicedSketches
+from volary.aggregation.sketches import Probe, SlicedSketches
 from volary.aggregation.state import Reference
 from volary.aggregation.voter_cosines import submit_voter_cosines
 from volary.protocol.roster import get_bank
@@ -45,14 +45,18 @@ class Comparison(NamedTuple):
 
 
 def sketch_updates(
-    inputs: RuleInput, bounds: Bounds, tensor_factors: Table | float = 1.0, extra_widths: Mapping[bytes, int] = {}
+    inputs: RuleInput,
+    bounds: Bounds,
+    tensor_factors: Table | float = 1.0,
+    extra_widths: Mapping[bytes, int] = {},
+    probe: Probe | None = None,
 ) -> list[SlicedSketches]:
     """Return the two sketches for `compare_updates`, and one for each seed in `extra_widths`, without an exchange."""
     slice_count = inputs.batch.shard.slice_count
     width = max(DEFAULT_SKETCH_WIDTH // slice_count, _MIN_SLICE_SKETCH_WIDTH)
     fixed_width = min(2 * _FIXED_SKETCH_WIDTH // slice_count, _FIXED_SKETCH_WIDTH)
     seeds, widths = [inputs.seal.seed, _FIXED_SKETCH_SEED, *extra_widths], [width, fixed_width, *extra_widths.values()]
-    return inputs.batch.compute_sliced_sketches(seeds, bounds.scales * tensor_factors, bounds.limits, widths)
+    return inputs.batch.compute_sliced_sketches(seeds, bounds.scales * tensor_factors, bounds.limits, widths, probe)
 
 
 def compare_updates(

@@ -51,6 +51,15 @@ class Sketches(NamedTuple):
         return squared_norms
 
 
+class Probe(NamedTuple):
+    """A row whose products with all sketches are computed while those are in the cache."""
+
+    create_row: Callable[[int], NDArray[np.int16]]
+    """Receives the width. The row's norm is below 2**15."""
+    retains_rows: bool
+    """If false, the sketches' rows have no columns, which saves writing them to memory."""
+
+
 class SlicedSketches:
     """An update's sketch is the concatenation of one sketch per slice, which never leaves that slice's holder."""
 
@@ -60,6 +69,8 @@ class SlicedSketches:
         """`parts` has the sketches of each held slice, with `width` columns. `squared_norms` are theirs, if known."""
         self.shard, self.parts, self.width = shard, parts, width
         self.squared_norms = squared_norms or [part.compute_squared_norms() for part in parts]
+        self.probe_products: tuple[NDArray[np.int16], NDArray[np.int32]]
+        """Only if they had a `Probe`: its row, and the products of their rows with it as [held slice, row]."""
 
     def select_rows(self, indices: NDArray[np.intp]) -> Self:
         parts = self.shard.map_in_threads(lambda part: part.select_rows(indices), self.parts)
@@ -102,7 +113,22 @@ class SlicedSketches:
 
         prepared = list(map(prepare_slice, range(len(self.parts))))
         run_jobs([job for job, _ in prepared], self.shard.thread_count)
-        partials = [partial for _, partial in prepared]
+        return self._submit_partial_cosines([partial for _, partial in prepared])
+
+    def submit_probe_cosines(self) -> Callable[[], Table]:
+        """Like `submit_cosines`, with the probe's row in every slice."""
+        row, products = self.probe_products
+        right = Sketches(row[None], np.ones(1)).compute_squared_norms()
+
+        def compare_slice(part: Sketches, left: Table, products: NDArray[np.int32]) -> Arrays:
+            cosines = divide_or_zero(products * part.units, np.sqrt(left) * np.sqrt(right))[:, None]
+            if self.shard.slice_count == 1:
+                return [cosines]
+            return [np.rint(cosines * COSINE_UNIT).astype(np.int16), left, right]
+
+        return self._submit_partial_cosines(list(map(compare_slice, self.parts, self.squared_norms, products)))
+
+    def _submit_partial_cosines(self, partials: Sequence[Arrays]) -> Callable[[], Table]:
         get_result = self.shard.collective.submit_reduction(Reduction(partials, _combine_cosines))
         return lambda: np.asarray(get_result()[0], np.float64)
 

@@ -84,24 +84,27 @@ class SliceBatch:
 
     def sketch_updates(
         self,
-        hashes: NDArray[np.uint32],
         scales: Table,
         limits: Table,
-        rows: NDArray[np.int16],
-        units: Table,
-        squares: NDArray[np.int32],
+        hashes: NDArray[np.uint32],
+        stored_count: int,
+        probe: NDArray[np.int16],
+        results: tuple[NDArray[np.int16], Table, NDArray[np.int32], NDArray[np.int32]],
     ) -> Job:
-        """Fill the members of the C type Sketches."""
+        """The last four arguments are those of `_native.sketch_updates`."""
         bounds = scales * np.minimum(self.statistics[..., 1], limits * self.statistics[..., 3])
         exponents = np.frexp(np.cumsum(bounds, axis=1)[:, -1] + 1 / MAX_FACTOR)[1] - _SKETCH_SUM_EXPONENT
         transforms = self._stack_transforms(np.ldexp(scales, -exponents[:, None]), limits)
-        job = self._create_job(_native.sketch_updates, self.update_count, transforms, hashes, rows, units, squares)
+        arguments, units = (transforms, hashes, stored_count, probe, results), results[1]
+        job = self._create_job(_native.sketch_updates, self.update_count, *arguments)
 
         def sketch_range(start: int, stop: int) -> None:
             job.run_range(start, stop)
             units[:, start:stop] = np.ldexp(units[:, start:stop], exponents[start:stop])
 
-        return Job(sketch_range, self.update_count, len(hashes) * job.cost + len(rows) // 4)
+        return Job(
+            sketch_range, self.update_count, len(hashes) * job.cost + self.update_count * int(hashes[:, 2].sum()) // 4
+        )
 
     def merge_updates(self, fields: Sequence[Table], floors: Table, merged: FloatArray) -> Job:
         """`fields` are the members of the C type Transform. `merged` is zero."""

@@ -114,9 +114,15 @@ def measure_updates(batch: _Batch, transforms: _Table, statistics: _Table, /) ->
     """Add the statistics of the clipped, unscaled values of each tensor whose scale is positive."""
 
 def sketch_updates(
-    batch: _Batch, transforms: _Table, hashes: _Indices, rows: _Rows, units: _Table, squares: NDArray[np.int32], /
+    batch: _Batch,
+    transforms: _Table,
+    hashes: _Indices,
+    stored_count: int,
+    probe: _Rows,
+    results: tuple[_Rows, _Table, NDArray[np.int32], NDArray[np.int32]],
+    /,
 ) -> None:
-    """Each row of `hashes` is (column key, sign key, width)."""
+    """Each row of `hashes` is (column key, sign key, width). `results` is (rows, units, squared_norms, products)."""
 
 def merge_updates(batch: _Batch, transforms: _Table, floors: _Table, merged: _Floats, /) -> None:
     """Merge blocks start to stop of all updates."""

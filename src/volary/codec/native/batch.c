@@ -238,25 +238,28 @@ INLINE void sketch_block(const Entries *entries, size_t count, uint32_t first_in
     }
 }
 
-/* Write `sums` as integers with a norm below 2^15, and return their unit, a power of two. */
-INLINE double write_sketch(const uint32_t *sums, size_t width, int16_t *row, int32_t *squared_norm) {
+/* Write `sums` as integers with a norm below 2^15, clear them, and return the integers' unit, a power of two. */
+INLINE double write_sketch(uint32_t *restrict sums, size_t width, int16_t *restrict row) {
     uint64_t squares = 0;
-    for (size_t i = 0; i < width; i++) squares += (uint64_t)((int64_t)(int32_t)sums[i] * (int32_t)sums[i]);
-    double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
-    float factor = (float)(1 / unit), rounder = 0x1.8p23f;
-    int32_t row_squares = 0;
     for (size_t i = 0; i < width; i++) {
-        int16_t entry = (int16_t)((float)(int32_t)sums[i] * factor + rounder - rounder);
-        row[i] = entry;
-        row_squares += entry * entry;
+        uint32_t magnitude = (uint32_t)abs((int32_t)sums[i]);
+        squares += (uint64_t)magnitude * magnitude;
     }
-    *squared_norm = row_squares;
+    double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
+    float factor = (float)(1 / unit), rounder = 0x1.8p23f; /* The low bits of their sum hold the rounded integer. */
+    for (size_t i = 0; i < width; i++) row[i] = (int16_t)to_bits((float)(int32_t)sums[i] * factor + rounder);
+    memset(sums, 0, width * sizeof *sums);
     return unit;
+}
+
+INLINE int32_t compute_product(const int16_t *left, const int16_t *right, size_t width) {
+    int32_t product = 0;
+    for (size_t i = 0; i < width; i++) product += left[i] * right[i];
+    return product;
 }
 
 INLINE void sketch_update(const Batch *batch, size_t update, Workspace *workspace, const Transform *transforms,
                           const Sketches *sketches) {
-    memset(workspace->sketch_sums, 0, sketches->total_width * sizeof *workspace->sketch_sums);
     for (size_t index = 0; index < batch->block_count; index++) {
         const Transform *transform = get_transform(batch, transforms, update, index);
         Block block;
@@ -273,14 +276,19 @@ INLINE void sketch_update(const Batch *batch, size_t update, Workspace *workspac
 /* The caller scales each update to an absolute sum of at most 2^30. */
 DISPATCHED void sketch_updates(const Batch *batch, Workspace *workspace, const Transform *transforms,
                                Sketches sketches) {
+    memset(workspace->sketch_sums, 0, sketches.total_width * sizeof *workspace->sketch_sums);
     for (size_t update = batch->start; update < batch->stop; update++) {
         sketch_update(batch, update, workspace, transforms, &sketches);
         for (size_t i = 0, first_column = 0; i < sketches.count; first_column += sketches.hashes[i++].width) {
             size_t width = sketches.hashes[i].width;
-            int16_t *row = sketches.rows + first_column * batch->update_count + update * width;
             size_t cell = i * batch->update_count + update;
-            sketches.units[cell] =
-                write_sketch(workspace->sketch_sums + first_column, width, row, sketches.squared_norms + cell);
+            size_t row_start = first_column * batch->update_count + update * width;
+            int16_t *row = workspace->sketch_row;
+            sketches.units[cell] = write_sketch(workspace->sketch_sums + first_column, width, row);
+            sketches.squared_norms[cell] = compute_product(row, row, width);
+            if (i < sketches.stored_count) memcpy(sketches.rows + row_start, row, width * sizeof *row);
+            if (i + 1 == sketches.count && sketches.probe)
+                sketches.products[update] = compute_product(row, sketches.probe, width);
         }
     }
 }

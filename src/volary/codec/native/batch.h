@@ -71,7 +71,10 @@ typedef struct {
         uint64_t merge_sums[BLOCK_SIZE]; /* two packed 32-bit sums, so that one addition updates both */
         uint32_t plain_sums[BLOCK_SIZE];
         Extremes extremes[BLOCK_SIZE];
-        uint32_t sketch_sums[MAX_SKETCH_COUNT * MAX_SKETCH_WIDTH];
+        struct {
+            uint32_t sketch_sums[MAX_SKETCH_COUNT * MAX_SKETCH_WIDTH];
+            int16_t sketch_row[MAX_SKETCH_WIDTH];
+        };
     };
 } Workspace;
 
@@ -81,10 +84,12 @@ typedef struct {
 
 typedef struct {
     SketchHash hashes[MAX_SKETCH_COUNT];
-    size_t count, total_width;
-    int16_t *rows;          /* for each hash in turn, [update][width] */
+    size_t count, total_width, stored_count;
+    int16_t *rows;          /* for each of the first `stored_count` hashes in turn, [update][width] */
     double *units;          /* [hash][update] */
     int32_t *squared_norms; /* [hash][update], of the rows */
+    const int16_t *probe;   /* a row of the last hash, or NULL */
+    int32_t *products;      /* [update], of that hash's rows with `probe` */
 } Sketches;
 
 void index_updates(const Batch *batch, const uint8_t *header, uint16_t *entry_counts, uint8_t *is_valid);

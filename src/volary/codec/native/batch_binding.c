@@ -137,20 +137,32 @@ static PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
     BUFFER(rows);
     BUFFER(units);
     BUFFER(squared_norms);
-    if (!PyArg_ParseTuple(arguments, "O&y*y*w*w*w*", convert_batch, &bound, &transforms, &hashes, &rows, &units,
-                          &squared_norms))
+    BUFFER(probe);
+    BUFFER(products);
+    unsigned int stored_count;
+    if (!PyArg_ParseTuple(arguments, "O&y*y*Iy*(w*w*w*w*)", convert_batch, &bound, &transforms, &hashes, &stored_count,
+                          &probe, &rows, &units, &squared_norms, &products))
         return NULL;
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
-    Sketches sketches = {
-        .count = LENGTH(hashes, SketchHash), .rows = rows.buf, .units = units.buf, .squared_norms = squared_norms.buf};
+    Sketches sketches = {.count = LENGTH(hashes, SketchHash),
+                         .stored_count = stored_count,
+                         .rows = rows.buf,
+                         .units = units.buf,
+                         .squared_norms = squared_norms.buf,
+                         .probe = probe.len ? probe.buf : NULL,
+                         .products = products.buf};
+    size_t stored_width = 0;
+    REQUIRE(LENGTH(products, int32_t) == bound.batch.update_count);
     REQUIRE(LENGTH(squared_norms, int32_t) == LENGTH(units, double));
     REQUIRE(sketches.count <= MAX_SKETCH_COUNT && LENGTH(units, double) == sketches.count * bound.batch.update_count);
     for (size_t i = 0; i < sketches.count; i++) {
         SketchHash hash = sketches.hashes[i] = ((const SketchHash *)hashes.buf)[i];
         REQUIRE(hash.width > 0 && hash.width <= MAX_SKETCH_WIDTH && (hash.width & (hash.width - 1)) == 0);
+        REQUIRE(i + 1 < sketches.count || !probe.len || LENGTH(probe, int16_t) == hash.width);
         sketches.total_width += hash.width;
+        stored_width += i < stored_count ? hash.width : 0;
     }
-    REQUIRE(LENGTH(rows, int16_t) == sketches.total_width * bound.batch.update_count);
+    REQUIRE(LENGTH(rows, int16_t) == stored_width * bound.batch.update_count);
     RUN_WITH_SCRATCH(Workspace, sketch_updates(&bound.batch, scratch, transforms.buf, sketches));
     Py_RETURN_NONE;
 }

@@ -54,6 +54,7 @@ from volary.aggregation.rule8.filter.turn import (
     submit_directions,
 )
 from volary.aggregation.similarity import compare_updates, sketch_updates
+from volary.aggregation.sketches import Probe
 from volary.aggregation.state import encode_histories, read_histories
 from volary.aggregation.trust import (
     INITIAL_DESCENT_ROUNDS,
@@ -141,8 +142,9 @@ def _weight_updates(
     byzantine_count = inputs.seal.max_byzantine_count
     boosts, discounts, stale_shares, credited_rounds, is_response_presumed = allowances
     tensor_factors, budget_norm = compute_tensor_factors(inputs.batch, bounds, boosts * arrivals.masses)
-    *compared_sketches, sketches = sketch_updates(inputs, bounds, tensor_factors, {PROGRESS_SEED: PROGRESS_WIDTH})
-    get_progress_cosines = submit_progress_cosines(sketches, state.progress)
+    probe, widths = Probe(state.progress.create_probe_row, has_directions(inputs)), {PROGRESS_SEED: PROGRESS_WIDTH}
+    *compared_sketches, sketches = sketch_updates(inputs, bounds, tensor_factors, widths, probe)
+    get_progress_cosines = submit_progress_cosines(sketches)
     max_norm = MAX_DELTA_BUDGETS * budget_norm
     get_progress = submit_progress_update(sketches, state.progress, inputs.parent_delta, tensor_factors, max_norm)
     get_directions = submit_directions(inputs, sketches)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from volary.aggregation.arithmetic import Table, compute_trimmed_mean, divide_or_zero, sum_in_order
 from volary.aggregation.evidence import TRIMMED_SHARE, update_average
 from volary.aggregation.kernels import sketch_delta
-from volary.aggregation.sketches import Sketches, SlicedSketches, submit_slice_sum
+from volary.aggregation.sketches import SlicedSketches, submit_slice_sum
 
 PROGRESS_SEED, PROGRESS_WIDTH = b"progress", 4096
 """Every slice has the whole width, since one slice may hold most of a cosine."""
@@ -51,14 +51,15 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     def decode_sketch(self, width: int) -> Table:
         return np.frombuffer(self.integers, "<i2") * self.unit if self.integers else np.zeros(width)
 
+    def create_probe_row(self, width: int) -> NDArray[np.int16]:
+        values = self.decode_sketch(width)
+        return np.trunc(values * (_MAX_INTEGER / (_compute_norm(values) or 1.0))).astype(np.int16)
 
-def submit_progress_cosines(sketches: SlicedSketches, progress: Progress) -> Callable[[], Table]:
-    """Return a function that returns each update's cosine with `progress`."""
-    values, shard = progress.decode_sketch(sketches.width), sketches.shard
-    rows = np.trunc(values * (_MAX_INTEGER / (_compute_norm(values) or 1.0))).astype(np.int16)[None]
-    parts = [Sketches(rows, np.ones(1))] * len(sketches.parts)
-    get_cosines = sketches.submit_cosines(SlicedSketches(shard, parts, sketches.width))
-    return lambda: get_cosines()[:, 0] * math.sqrt(shard.slice_count)
+
+def submit_progress_cosines(sketches: SlicedSketches) -> Callable[[], Table]:
+    """Return a function that returns each update's cosine with the progress, which was the probe of `sketches`."""
+    get_cosines = sketches.submit_probe_cosines()
+    return lambda: get_cosines()[:, 0] * math.sqrt(sketches.shard.slice_count)
 
 
 def submit_progress_update(
