@@ -74,7 +74,7 @@ and a node receives it once for all its pieces, so a Merkle path would save noth
 The first three grow with the buffer: the cosines have 89 MB at 5,000 updates. The statistics also grow with the number of
 tensors, by 16 bytes per update and tensor. **That is ten exchanges, and the aim was eight.** Gathering small matrices in one
 exchange would give seven for the reference model, and save about 0.2 s per version at round trips of 60 ms. It would be a
-second mechanism for the same job, so it is not built.
+second mechanism for the same job, so it was not built. Rule version 9 [has it](step-speed.md).
 
 ## Learning and robustness
 Simulated with `benchmarks/sliced_learning.py`: 8.4M parameters, 16 slices, both matrices split, 24 trainers, K = 12, three
