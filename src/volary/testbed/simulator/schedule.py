@@ -11,9 +11,6 @@ from volary.testbed.simulator.settings import SimulationSettings
 
 FAST_PERIOD_SECONDS = (20.0, 30.0)
 SLOW_PERIOD_SECONDS = (60.0, 900.0)
-FAST_TRANSFER_SECONDS = 0.5
-SLOW_TRANSFER_SECONDS = 5.0
-"""One update up or one delta down, at 50M parameters and 2 Mbps."""
 MAX_START_SECONDS = 1.0
 
 
@@ -64,5 +61,5 @@ def _draw_timing(settings: SimulationSettings, index: int, trainer_id: str) -> T
     while mean_uptime is not None and (time := time + rng.exponential(mean_uptime)) < settings.duration_seconds:
         crash_times.append(time)
         time += settings.restart_seconds
-    transfer_seconds = SLOW_TRANSFER_SECONDS if is_slow else FAST_TRANSFER_SECONDS
+    transfer_seconds = settings.slow_transfer_seconds if is_slow else settings.fast_transfer_seconds
     return TrainerTiming(index, trainer_id, period, transfer_seconds, start_seconds, tuple(crash_times))

@@ -55,6 +55,11 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     """If set, every trainer computes at this rate, so its period and not `local_step_count` sets its steps."""
     min_submit_interval_seconds: Positive = MIN_INTERVAL_SECONDS
     """20 gives the interval of a model with 50M parameters."""
+    fast_transfer_seconds: Positive = 0.5
+    slow_transfer_seconds: Positive = 5.0
+    """One update up or one delta down. The default is a dense model of 50M parameters at 2 Mbps."""
+    step_seconds: Positive = 1.0
+    """From a seal to its commit."""
     is_synchronizing: bool = True
     """False omits the loop's calls of `synchronize()`, so that work stays on its first version until its submit."""
 

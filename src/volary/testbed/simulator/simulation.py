@@ -106,7 +106,7 @@ class _Simulation:
                 process.schedule_start(timing.start_seconds)
                 if settings.late_pattern_seconds and len(rows := self.workload.late_rows[timing.index]):
                     clock.call_later(settings.late_pattern_seconds, functools.partial(process.add_rows, rows))
-            clock.start_task(lambda: store.run(self._commit_version))
+            clock.start_task(lambda: store.run(self._commit_version, settings.step_seconds))
             clock.run_until(settings.duration_seconds)
         if not self._curve or self._curve[-1].version < self._version:
             self._add_checkpoint()

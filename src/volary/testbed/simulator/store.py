@@ -28,7 +28,6 @@ from volary.trainer.submit_interval import FIRST_SHARE_RANGE, REDUCED_SHARE, Sub
 from volary.trainer.work_state import StoreStatus
 
 POLL_SECONDS = 0.1
-STEP_SECONDS = 1.0
 
 CommitFunction: TypeAlias = Callable[[int, float, Sequence[BufferedUpdate]], CommittedVersion]
 """Receives the version, the seal time and the buffer."""
@@ -116,7 +115,7 @@ class SimulatedStore:
 
         self.clock.call_later(delay, add_update)
 
-    def run(self, commit_version: CommitFunction) -> None:
+    def run(self, commit_version: CommitFunction, step_seconds: float) -> None:
         """The store's task."""
         while True:
             self._wait_for_buffer()
@@ -124,7 +123,7 @@ class SimulatedStore:
             self._inbox, self._mergeable_count, self._sealed_version = [], 0, self._sealed_version + 1
             for connection in self._connections.values():
                 connection.status = connection.status._replace(is_work_requested=False)
-            self.clock.sleep(STEP_SECONDS)
+            self.clock.sleep(step_seconds)
             record, delta, lookahead = commit_version(self._sealed_version, seal_time, updates)
             self._report_outcomes(updates, record)
             self._publish_version(delta, lookahead)
