@@ -25,10 +25,15 @@ SPECIFICATION = design_model(add_statistics(GENERATOR.schema, [DATASET]), 30_000
 BASE = FraudModel(SPECIFICATION)
 
 
-def compute_update(step_count, seed=0, dataset=DATASET, base=BASE.flat):
+def compute_update(
+    step_count, seed=0, dataset=DATASET, base=BASE.flat, version=None, trainer_count=1, is_warm_start=False
+):
     """Return the update as a model, whose tensors are the changes."""
     optimizer = LocalOptimizer(FraudModel(SPECIFICATION, base.copy()), dataset, np.random.default_rng(seed))
-    controller = UpdateController(optimizer)
+    controller = UpdateController(optimizer, is_warm_start=is_warm_start)
+    if version is not None:
+        controller.record_version(version)
+    controller.set_trainer_count(trainer_count)
     controller.start_update()
     optimizer.run_steps(step_count)
     controller.finish_update()
@@ -72,6 +77,34 @@ def test_each_new_version_halves_the_weight_of_the_earlier_steps(version_count, 
     expected_mean = (expected_weight * 1e-3 - 10 * 2e-3) / (expected_weight + 10)
     np.testing.assert_allclose(BASE.dense - model.dense, MAX_LAYER_SCALE * expected_mean, rtol=0.01)
     np.testing.assert_allclose((BASE.embedding - model.embedding)[3], MAX_EMBEDDING_SCALE * expected_mean, rtol=0.01)
+
+
+@pytest.mark.parametrize(
+    ("version", "trainer_count", "expected_factor"),
+    [(0, 1200, 3.0), (25, 1200, 1.5), (50, 1200, 1.0), (10**9, 1200, 1.0), (0, 50, 2.0), (0, 24, 1.0)],
+)
+def test_first_updates_of_a_large_roster_are_longer(version, trainer_count, expected_factor):
+    """With one step, the local path cannot change the direction."""
+    update, regular = compute_update(1, version=version, trainer_count=trainer_count), compute_update(1)
+    is_below_max_norm = np.linalg.norm(regular.embedding, axis=1) < 0.3
+    assert regular.dense.any() and regular.embedding[is_below_max_norm].any()
+    np.testing.assert_allclose(update.dense, expected_factor * regular.dense, atol=2e-6)
+    expected_rows = expected_factor * regular.embedding[is_below_max_norm]
+    np.testing.assert_allclose(update.embedding[is_below_max_norm], expected_rows, atol=2e-6)
+
+
+def test_first_update_of_a_warm_start_is_regular():
+    update = compute_update(8, version=0, trainer_count=1200, is_warm_start=True)
+    np.testing.assert_array_equal(update.dense, compute_update(8).dense)
+
+
+def test_local_path_grows_with_the_root_of_the_length_factor():
+    steps = np.ones((2, BASE.dense.size), np.float32)
+    for step, length_factor in zip(steps, (1.0, 4.0), strict=True):
+        builder = UpdateBuilder(BASE, correction_share=1.0)
+        builder.length_factor = length_factor
+        builder.correct_step(step, 128)
+    np.testing.assert_allclose(steps[1], 2 * steps[0])
 
 
 def test_builder_holds_no_copy_of_the_table():

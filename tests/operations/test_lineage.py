@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.operations.test_verification import alter_versions
 from tests.support.ports import reserve_port_offset
+from tests.support.trainers import create_trainer_config
 from volary.configuration import load_config
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import load_model_with_metadata, save_model_with_metadata
@@ -59,8 +60,7 @@ def test_successors_inherit_the_weight_decay(cluster, run_volary, start_store, n
         start_store(root_directory / f"{cluster.replica_ids[0]}-{name}.toml")
         admin_config, previous_offset = next(root_directory.rglob(f"admin-{name}.toml")), port_offset
         config = load_config(root_directory / f"{cluster.trainer_ids[0]}-{name}.toml", TrainerConfig)
-        _, _, has_weight_decay = asyncio.run(fetch_specification(config))
-        assert has_weight_decay is not is_upgraded
+        assert asyncio.run(fetch_specification(config)).has_weight_decay is not is_upgraded
 
 
 @pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
@@ -73,8 +73,15 @@ def test_new_consortium_from_an_old_export_has_no_weight_decay(cluster, run_vola
     start_store("second/store.toml")
     run_volary("consortium request lab/trainer")
     run_volary("consortium add second/admin.toml --bank lab lab/trainer.csr")
-    _, _, has_weight_decay = asyncio.run(fetch_specification(load_config(Path("lab/trainer.toml"), TrainerConfig)))
-    assert not has_weight_decay
+    origin = asyncio.run(fetch_specification(load_config(Path("lab/trainer.toml"), TrainerConfig)))
+    assert not origin.has_weight_decay
+    assert origin.is_warm_start
+
+
+@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
+def test_untrained_model_is_no_warm_start(cluster):
+    cluster.call(cluster.commit_versions())
+    assert not asyncio.run(fetch_specification(create_trainer_config(cluster))).is_warm_start
 
 
 @pytest.fixture
@@ -87,7 +94,7 @@ def fetch_successor_decay(cluster, run_volary, start_store, network):
         shutil.copytree("v2", root_directory, dirs_exist_ok=True)
         start_store(root_directory / f"{cluster.replica_ids[0]}-v2.toml")
         config = load_config(root_directory / f"{cluster.trainer_ids[0]}-v2.toml", TrainerConfig)
-        return asyncio.run(fetch_specification(config))[2]
+        return asyncio.run(fetch_specification(config)).has_weight_decay
 
     return fetch_decay
 

@@ -23,6 +23,5 @@ def test_attack_in_turn_costs_at_most_two_points(attack):
     assert measure_loss(SETTINGS, attack, 0.1) < MAX_LOSS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")
 def test_diluted_shrinking_in_every_buffer_costs_at_most_two_points():
     assert measure_loss(SETTINGS, "diluted_shrinking", 0.1) < MAX_LOSS

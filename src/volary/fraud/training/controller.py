@@ -4,13 +4,20 @@ from collections.abc import Callable
 
 from volary.fraud.training.anchoring import FIRST_STRICT_VERSION, MIN_BANK_COUNT, MIN_RECORD_COUNT, RowAnchor
 from volary.fraud.training.optimizer import LocalOptimizer
-from volary.fraud.training.update import UpdateBuilder
+from volary.fraud.training.update import UpdateBuilder, compute_length_factor
 
 
 class UpdateController:
     """Call `start_update` and `finish_update` around the local work of each update. Other steps are plain."""
 
-    def __init__(self, optimizer: LocalOptimizer, get_bank_count: Callable[[], int] = lambda: MIN_BANK_COUNT) -> None:
+    def __init__(
+        self,
+        optimizer: LocalOptimizer,
+        get_bank_count: Callable[[], int] = lambda: MIN_BANK_COUNT,
+        is_warm_start: bool = False,
+    ) -> None:
+        """With `is_warm_start`, version 0 is already trained, and the first updates are no longer than later ones."""
+        self._is_warm_start = is_warm_start
         self._optimizer = optimizer
         self._get_bank_count = get_bank_count
         self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
@@ -19,8 +26,9 @@ class UpdateController:
         self._start_step_count = optimizer.step_count
 
     def set_trainer_count(self, trainer_count: int) -> None:
-        """Set the number of trainers that share the weight decay."""
+        """Set the number of trainers that share the weight decay. It also sets the length of the first updates."""
         self._optimizer.trainer_count = trainer_count
+        self._set_length_factor()
 
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
@@ -30,6 +38,7 @@ class UpdateController:
     def record_version(self, version: int) -> None:
         """The model has moved to `version` since the last call."""
         self._version = version
+        self._set_length_factor()
         self._builder.discount_steps()
 
     def finish_update(self) -> None:
@@ -44,6 +53,10 @@ class UpdateController:
             rows, steps = self._anchor.compute_row_steps(triggers, self._version)
             optimizer.model.embedding[rows] -= steps
             optimizer.model.is_row_written[rows] = True
+
+    def _set_length_factor(self) -> None:
+        if not self._is_warm_start:
+            self._builder.length_factor = compute_length_factor(self._version, self._optimizer.trainer_count)
 
     def _is_anchoring(self) -> bool:
         """A model without weight decay was trained elsewhere, and may depend on the categories of single banks."""

@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 _SLICE_COUNT = 8
 _MAX_SLICE_STEP_COUNT = 16
 """Bounds the steps between two checks of `Trainer.should_submit`."""
+_MIN_SHORTENED_STEP_COUNT = 4
+"""A request for an update shortens a paced slice to the steps that are due, but not below this."""
 _STOP_CHECK_SECONDS = 1.0
 
 
@@ -115,6 +117,9 @@ def _run_local_work(
         while not (is_requested or stop.is_set()) and (timeout := deadline - get_time()) > 0:
             is_requested = trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
         synchronize_work()
+        if is_requested:
+            due_step = math.ceil(step_count * (get_time() - start_time) / schedule.work_period_seconds)
+            end_step = min(max(due_step, first_step + _MIN_SHORTENED_STEP_COUNT), end_step)
         optimizer.run_steps(end_step - first_step)
         if is_requested or trainer.should_submit() or stop.is_set():
             return

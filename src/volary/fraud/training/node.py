@@ -6,7 +6,7 @@ import functools
 import logging
 import threading
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -53,20 +53,29 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
     """Exit once this version is committed. None trains until a signal arrives."""
 
 
-async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification, str, bool]:
-    """Also return the hash of the genesis, and whether the model is trained with weight decay."""
+class ModelOrigin(NamedTuple):
+    specification: ModelSpecification
+    genesis_hash: str
+    has_weight_decay: bool
+    is_warm_start: bool
+    """Whether version 0 has other weights than those that `specification.seed` generates."""
+
+
+async def fetch_specification(config: TrainerConfig) -> ModelOrigin:
     async with StoreClient(config, timeout=config.timeout_seconds) as client:
         client.replace_replica_list(read_replica_list(config.state_directory))
         head = await client.poll_head()
         genesis = await fetch_genesis(client, head)
-        first_rule_version = await fetch_first_rule_version(client, head, is_untrained_reference_model(genesis))
+        is_untrained = is_untrained_reference_model(genesis)
+        first_rule_version = await fetch_first_rule_version(client, head, is_untrained)
     if not genesis.application:
         raise InputError(
             f"consortium {genesis.name!r} was created with --model, and `volary train` needs one created with "
             "--schema; train its model with volary.Trainer"
         )
     has_weight_decay = first_rule_version is None or first_rule_version >= FIRST_WEIGHT_DECAY_RULE_VERSION
-    return decode_specification(genesis.application), head.manifest.genesis_hash, has_weight_decay
+    specification = decode_specification(genesis.application)
+    return ModelOrigin(specification, head.manifest.genesis_hash, has_weight_decay, is_warm_start=not is_untrained)
 
 
 def set_holdout(trainer: Trainer, parameters: ModelParameters, records: LocalRecords | None) -> None:
@@ -113,7 +122,7 @@ def _train_model_privately(
         from volary.fraud.training.private.training import run_private_training
     except ModuleNotFoundError as error:
         raise InputError(f"differential privacy needs `pip install 'volary[privacy]'`: {error}") from error
-    model = FraudModel(asyncio.run(fetch_specification(config))[0])
+    model = FraudModel(asyncio.run(fetch_specification(config)).specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     trainer = Trainer(config, ArrayParameters(model.tensors), observer, is_jump_check_enabled=False)
     trainer.stop_event = stop
@@ -123,7 +132,7 @@ def _train_model_privately(
 
 def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
     logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
-    specification, genesis_hash, has_weight_decay = asyncio.run(fetch_specification(config))
+    specification, genesis_hash, has_weight_decay, is_warm_start = asyncio.run(fetch_specification(config))
     model = FraudModel(specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     parameters = ModelParameters(model)
@@ -134,7 +143,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
         records = data.load()
     optimizer = LocalOptimizer(model, records.training, np.random.default_rng(), config.optimizer)
     optimizer.has_weight_decay = has_weight_decay
-    controller = UpdateController(optimizer, lambda: trainer.bank_count)
+    controller = UpdateController(optimizer, lambda: trainer.bank_count, is_warm_start)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
     on_refresh = functools.partial(set_holdout, trainer, parameters)
     on_refresh(records)

@@ -1,7 +1,7 @@
 """Builds one update from any number of local steps (journal/local-update.md).
 
-Invariant: each tensor of an update is a weighted mean of its steps, scaled to at most a fixed norm. More steps
-therefore make an update more precise, and never longer.
+Invariant: each tensor of an update is a weighted mean of its steps, scaled to at most a norm that the version and
+the roster's size set. More steps therefore make an update more precise, and never longer.
 """
 
 import math
@@ -33,6 +33,19 @@ FULL_ROW_COUNT = 512
 SUPERSEDED_STEP_WEIGHT = 0.5
 """Each new version multiplies the weight of the earlier steps by this. They lower the update's noise but delay it, and
 the delay limits the rule's rate (journal/table-step.md)."""
+MAX_LENGTH_FACTOR = 3.0
+FIRST_REGULAR_VERSION = 50
+"""An untrained model's first descent is limited by the length of its steps (journal/first-updates.md). The rule's rate
+cannot rise instead, since a loop that converges locally would overshoot."""
+TRAINERS_PER_LENGTH_FACTOR = 25
+"""Among fewer trainers, longer updates also enlarge the harm that one bank can do."""
+
+
+def compute_length_factor(version: int, trainer_count: int) -> float:
+    """Return `UpdateBuilder.length_factor` for work on `version` of a model whose version 0 is untrained."""
+    remaining_share = max(0.0, 1 - version / FIRST_REGULAR_VERSION)
+    initial_factor = min(max(trainer_count / TRAINERS_PER_LENGTH_FACTOR, 1.0), MAX_LENGTH_FACTOR)
+    return 1 + (initial_factor - 1) * remaining_share * remaining_share
 
 
 class _RowSums:
@@ -77,6 +90,8 @@ class UpdateBuilder:
         self._step_count = self._row_count = self._previous_step_count = 0
         self._step_weight = 0.0
         """The sum of the weights of the steps in `_step_sum` and `_row_sums`."""
+        self.length_factor = 1.0
+        """Multiplies the update. Its square root multiplies the local path, which must damp the longer moves."""
 
     def correct_step(self, step: Floats, row_count: int) -> None:
         """Record `step` of the dense parameters, from `row_count` records, and replace it with the part to apply."""
@@ -87,7 +102,7 @@ class UpdateBuilder:
         factor = PATH_STEP_COUNT / max(PATH_STEP_COUNT, self._previous_step_count, self._step_count)
         self._mean_step += (step - self._mean_step) * np.float32(factor / MEAN_STEP_HORIZON)
         step -= self._mean_step * np.float32(self._correction_share)
-        step *= np.float32(factor)
+        step *= np.float32(factor * math.sqrt(self.length_factor))
         self._applied_sum += step
 
     def discount_steps(self) -> None:
@@ -114,11 +129,11 @@ class UpdateBuilder:
             norm = precision * RELATIVE_NORM * (math.sqrt(2 * width) if width > 1 else INITIAL_OUTPUT_NORM)
             _scale_sum(weight, norm, MAX_LAYER_SCALE / self._step_weight)
             _scale_sum(bias, norm / math.sqrt(input_width), MAX_LAYER_SCALE / self._step_weight)
-        model.dense += self._applied_sum - self._step_sum
+        model.dense += self._applied_sum - np.float32(self.length_factor) * self._step_sum
         rows, row_sums = self._row_sums.pop_rows()
         is_released = self._is_row_released[rows]
         _scale_sum(row_sums, precision * EMBEDDING_NORM, MAX_EMBEDDING_SCALE / self._step_weight)
-        rates = np.ones(np.count_nonzero(is_released), np.float32)
+        rates = np.full(np.count_nonzero(is_released), self.length_factor, np.float32)
         _native.subtract_rows(model.embedding, rows[is_released], row_sums[is_released], rates, model.max_row_norm)
         model.is_row_written[rows[is_released]] = True
         self._previous_step_count = self._step_count

@@ -53,8 +53,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
     steps_per_second: Positive | None = None
     """If set, every trainer computes at this rate, so its period and not `local_step_count` sets its steps."""
-    min_submit_interval_seconds: Positive = MIN_INTERVAL_SECONDS
-    """20 gives the interval of a model with 50M parameters."""
+    min_submit_interval_seconds: Positive | None = MIN_INTERVAL_SECONDS
+    """None is the SDK's default, which is shorter in the first versions. 20 is that of a dense model of 50M values."""
     fast_transfer_seconds: Positive = 0.5
     slow_transfer_seconds: Positive = 5.0
     """One update up or one delta down. The default is a dense model of 50M parameters at 2 Mbps."""

@@ -92,7 +92,7 @@ class SimulatedStore:
         self._mergeable_count = self._sealed_version = 0
 
     def connect_trainer(
-        self, trainer_id: str, transfer_seconds: float, min_submit_interval: float = math.inf
+        self, trainer_id: str, transfer_seconds: float, min_submit_interval: float | None = math.inf
     ) -> Connection:
         """Call it before `run`. The trainer already holds version 0."""
         link = self._links.setdefault(transfer_seconds, [])
@@ -100,6 +100,7 @@ class SimulatedStore:
         model = SimulatedModelCopy(self._layout, values, Position(0, 0, ""))
         status = StoreStatus(0, self._roster.parameters.max_staleness, False, None)
         timer = SubmitTimer(min_submit_interval, self._rng.uniform(*FIRST_SHARE_RANGE))
+        timer.record_head(0, 0.0)
         timer.record_start(self.clock.now, self.trainer_count, get_max_payload_size(self._layout))
         link.append(Connection(self, trainer_id, transfer_seconds, model, VirtualCondition(self.clock), status, timer))
         link[-1].schedule_update()
@@ -166,6 +167,7 @@ class SimulatedStore:
             self.clock.call_later(transfer_seconds, partial(self._deliver_delta, link, position, delta, lookahead))
         for connection in self._connections.values():
             connection.status = connection.status._replace(head_version=position.version)
+            connection.timer.record_head(position.version, 0.0)
             connection.condition.notify_change()
 
     def _deliver_delta(
