@@ -20,6 +20,8 @@ At full size the head took 0.2 s to reach a trainer, the delta 0.5 s, and the lo
 | A trainer that is several versions behind uses the manifests that its polls have verified | One round trip for each such download | None |
 | A start reuses the first poll's proof of the roster, and takes version 0's chunk hashes from the genesis | 7 stages in sequence, 4 of them with a quorum's signatures | 5 and 2 |
 | The connection for downloads is opened before the first version | A handshake at each bank's first deltas | None. Not measured alone |
+| An update below 64 KB takes no upload lease. After one acknowledgement of 0.75 s, a bank's trainers waited for each other's | Acknowledgements in sequence | Not measured alone |
+| The first load marks no row if there is no residual, so the first submit needs no scan | 0.30 s at full size, where all trainers scan at once | Like later ones, which take 0.014 s there |
 | No checkpoint of a version 0 that the program has created itself | 4 GB at the stand-in's start | None |
 | A start checks 16 old marks in `/dev/shm` instead of all | 25 ms with 2,000 marks | One listing |
 

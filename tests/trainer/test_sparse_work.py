@@ -117,13 +117,13 @@ def test_sparse_and_dense_submits_are_equal(groups):
     assert run_operations(TrackedParameters, operations) == expected
 
 
-def test_tracked_submit_reads_only_the_marked_rows():
+def test_tracked_submit_reads_only_the_marked_rows_until_a_full_scan():
     flat = np.zeros(LAYOUT.size, np.float32)
     trainer, connection = start_trainer(parameters := TrackedParameters(tensors := LAYOUT.split(flat)), LAYOUT, +flat)
-    for _ in range(2):
-        tensors["table"][[3, 5]], parameters.is_written[3] = 1, True
+    for recent_deltas in ([], None):
+        tensors["table"][[3, 5]], parameters.is_written[3], connection.model.recent_deltas = 1, True, recent_deltas
         trainer.submit()
-    assert [np.count_nonzero(decode_payload(update.payload)) for update in connection.updates] == [2 * WIDTH, WIDTH]
+    assert [np.count_nonzero(decode_payload(update.payload)) for update in connection.updates] == [WIDTH, 2 * WIDTH]
 
 
 def decode_payload(payload):
@@ -223,3 +223,15 @@ def test_entrywise_attack_has_the_same_payloads():
             trainer.submit()
         results.append(connection.updates)
     assert trainer._encoder.call_args.args[0].indices is not None and results[0] == results[1]
+
+
+def test_first_tracked_submit_has_the_saved_residual():
+    flat, residual = np.zeros((2, LAYOUT.size), np.float32)
+    residual[-1] = 2
+    trainer, connection = BaseTrainer(TrackedParameters(LAYOUT.split(flat)), None), FakeConnection(LAYOUT, flat + 1)
+    with mock.patch.object(accumulator, "MAX_BASE_COPY_SIZE", 0):
+        trainer._start_work(connection, residual=residual)
+    trainer.synchronize()
+    flat[0] += 2
+    trainer.submit()
+    assert np.flatnonzero(decode_payload(connection.updates[0].payload)).tolist() == [0, LAYOUT.size - 1]

@@ -223,7 +223,10 @@ class WorkAccumulator:
             self.load_sparse_model(work, 1.0)
         else:
             self._add_parameters()
+            clean_names = [name for name in self._rows.is_written if not self._tensors[name].any()]
             self._load_model(model, 1.0)
+            for name in clean_names:  # The first submit then needs no scan.
+                self._rows.record_load(name, _NO_CHANGE.indices)
         if lookahead is not NO_LOOKAHEAD:
             self.rebase_work(model, (), lookahead)
 

@@ -8,6 +8,7 @@ import time
 import msgspec
 
 from volary.client.relay import Relay
+from volary.client.transport import MIN_RESUMABLE_SIZE
 from volary.codec.layout import Layout
 from volary.codec.sparse import DEFAULT_DENSITY, get_max_payload_size
 from volary.protocol.encoding import decode_object
@@ -117,7 +118,8 @@ class UpdateSender:
         async def attempt() -> int:
             nonlocal is_retry
             was_retry, is_retry = is_retry, True
-            relay = self._relay if shared.upload_seconds > _FAST_UPLOAD_SECONDS else None
+            is_slow = shared.upload_seconds > _FAST_UPLOAD_SECONDS and len(update.payload) >= MIN_RESUMABLE_SIZE
+            relay = self._relay if is_slow else None  # A small update has waited for the store, not for the link.
             async with relay.reserve_uplink(shared.head.response.is_starving) if relay else contextlib.nullcontext():
                 self._check_policy(update)
                 start_time = time.monotonic()
