@@ -58,6 +58,7 @@ The cosines with the voters took 78 ms at 1 Gbps. Their 16-bit values have 13 bi
 
 This is the only change to a result, and only of rule version 9 with several slices. Equal levels of 8 bits would be too coarse near 1, where a sketch's error vanishes and the copy rule
 compares distances. So levels are 0.0127 apart, and above 0.82 a 14th of their distance from 1. The rounding error is then at most half the sketch's, and a sixth near 0.
+Below -0.9 it exceeds the sketch's, but stays under 0.007, and no decision depends on a distance from -1.
 The cosines 0, 1 and -1 stay exact.
 
 Weights after three steps on the benchmark's buffer, in which every tenth update is replaced:
@@ -76,6 +77,9 @@ Weights after three steps on the benchmark's buffer, in which every tenth update
 | Statistics on arrival | The scan is an eighth of the worker's time, or 5 ms on four threads |
 | Merging the histogram with another exchange | It needs the factors of the norms before it, and the entries after it need its result |
 | A matrix product of our own for split matrices | A quarter of `dense`, but only because OpenBLAS chose its AVX2 kernel on this processor |
+
+**A slip:** the packed cosines at first also replaced those of one slice on storage nodes, so nodes of two releases would have disagreed. Comparing 260 random chains with release 0.8.0,
+results and exchanges, found it. They are equal now.
 
 **Wrong guess:** that the filter's K × K arithmetic, which every participant repeats, was a large part. It was 33 of 640 ms.
 

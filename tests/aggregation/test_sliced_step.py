@@ -112,18 +112,21 @@ def test_condensed_exchanges_give_the_same_result_from_the_same_cosines(layout, 
         chain.commit_input(inputs)
 
 
-def test_exchanges_of_rule_version_8_are_those_of_its_release():
+@pytest.mark.parametrize(
+    ("layout", "expected"), list(zip(SPARSE_LAYOUTS, ["67ca139887fee9ce", "502387779df85948"], strict=True))
+)
+def test_exchanges_of_rule_version_8_are_those_of_its_release(layout, expected):
     """Nodes of both releases compute one step during an upgrade, and compare the hashes of their results."""
-    layout, digest = SPARSE_LAYOUTS[1], blake3()
+    digest = blake3()
     chain = StepChain(layout, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT, delta_byte_budget=50_000, rule_version=8)
     for version in range(3):
         values = (generate_values(layout.size, 100 * version + index, 24) for index in range(TRAINER_COUNT))
         inputs = chain.create_input(chain.encode_updates(dict(enumerate(values))))
-        (result,), log = run_participants([(inputs, range(4), 2)])
+        (result,), log = run_participants([(inputs, range(get_slice_count(layout)), 2)])
         for partials, combined in zip(log.partials.values(), log.combined, strict=True):
             digest.update(b"".join([*partials.values(), combined, result.manifest]))
         chain.commit_input(inputs)
-    assert digest.hexdigest(8) == "502387779df85948"
+    assert digest.hexdigest(8) == expected
 
 
 def test_participant_allocates_less_than_the_model():

@@ -26,7 +26,7 @@ _DISTANCE_PER_SPACING = 14
 def submit_voter_cosines(sketches: SlicedSketches, voters: NDArray[np.intp], row_count: int) -> Callable[[], Table]:
     """Like `sketches.submit_cosines` with the rows `voters`, which are distinct, of all `row_count`."""
     shard, voter_count = sketches.shard, len(voters)
-    if shard.slice_count > 1 and not shard.is_condensed:
+    if not shard.is_condensed and (shard.slice_count > 1 or not shard.collective.is_local):
         return sketches.submit_cosines(sketches.select_rows(voters))
     order = np.append(voters, np.delete(np.arange(row_count), voters)).astype(np.uint32)
     is_pair = np.tri(row_count, voter_count, dtype=np.bool_)
