@@ -115,3 +115,31 @@ async def test_an_update_that_was_acknowledged_without_a_late_node_survives_two_
         del cluster.nodes[0].log.store_bundles
         is_released.set()
         await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
+
+
+async def test_a_registration_during_the_scatter_is_acknowledged_only_after_the_last_copy(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        is_released, log, results = asyncio.Event(), cluster.nodes[0].log, []
+        cluster.callback(is_released.set)
+        store_bundles = log.store_bundles
+
+        async def store_when_released(bundles):
+            await is_released.wait()
+            await store_bundles(bundles)
+
+        def record_results(register_updates):
+            async def register_and_record(*arguments):
+                results.extend(new_results := await register_updates(*arguments))
+                return new_results
+
+            return register_and_record
+
+        log.store_bundles = store_when_released
+        for client in (gateway.follower.client for gateway in cluster.gateways.values()):
+            client.register_updates = record_results(client.register_updates)
+        submit = asyncio.create_task(cluster.submit_update(cluster.trainer_ids[0]))
+        await wait_until(lambda: results)
+        assert results[0].refusal.reason is Reason.UNAVAILABLE
+        assert not cluster.replicas[0].ledger.view.pending
+        is_released.set()
+        assert cluster.count_copies(await submit) == 3

@@ -29,6 +29,7 @@ from volary.client.heads import (
 )
 from volary.client.manifest_pages import AncestorReader
 from volary.client.replica_list import ReplicaList, check_replica_url
+from volary.client.response_times import ResponseTimes
 from volary.client.responses import (
     MAX_DOCUMENT_SIZE,
     MAX_MESSAGE_SIZE,
@@ -125,6 +126,7 @@ class StoreClient:
         self.verifier = Verifier(config.credentials.authority_certificate, config.chain_id)
         self._configured_urls = set(map(check_replica_url, config.replica_urls))
         self.replicas = ReplicaSet(self._configured_urls, leaves_busy_urls=True)
+        self._registration_times = ResponseTimes(self.replicas)
         self.storage = StorageEndpoints()
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
@@ -275,7 +277,10 @@ class StoreClient:
         request = _create_request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
 
         async def attempt(url: str, stall_timeout: float) -> list[RegistrationResult]:
+            start_time = time.monotonic()
             body = await self._transport.send_request(url, request, stall_timeout)
+            if registrations and registrations[0].is_stored:  # An admission waits for no write.
+                self._registration_times.record_response(url, time.monotonic() - start_time)
             if len(results := decode_object(body, list[RegistrationResult])) != len(registrations):
                 raise IntegrityError(f"received {len(results)} results for {len(registrations)} registrations")
             return results

@@ -12,6 +12,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from volary.client.store_client import StoreClient
+from volary.client.transport import MIN_RESUMABLE_SIZE
 from volary.codec.layout import Layout
 from volary.codec.sparse import validate_payload
 from volary.concurrency import Batcher, cancel_tasks, retrieve_exception
@@ -35,7 +36,7 @@ REGISTRATION_RETRY_SECONDS = 3.0
 
 _UPLOAD_HOLD_SECONDS = 1.5
 """Below a trainer's stall timeout, after which it would upload again elsewhere."""
-_REGISTRATION_CONCURRENCY = 8
+_REGISTRATION_CONCURRENCY = 16
 _REGISTRATION_STAGGER_SECONDS = 0.03
 _TIME_SLOT_SECONDS = 0.2
 
@@ -194,24 +195,39 @@ class StorageSubmissions:
         bundle = self._validate_and_split(admission, payload)
         registration = Registration(admission.header, admission.signature, admission.payload_size, is_stored=True)
         stored_masks: dict[str, int] = {}
+        # The replica waits a second for the copies, which a large update may not get by then.
+        result = self._registration_queue.enqueue(registration) if len(payload) < MIN_RESUMABLE_SIZE else None
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
                 await self._scatter_bundle(bundle, len(payload), stored_masks)
-                while (acknowledgement := await self._register_copies(registration, stored_masks)) is None:
+                acknowledgement = await self._register_copies(registration, stored_masks, result)
+                while acknowledgement is None:
                     await self._scatter.store_bundle(bundle, stored_masks)
+                    acknowledgement = await self._register_copies(registration, stored_masks)
         except TimeoutError:
             raise UnavailableError(f"update {update_id} was not saved within {SAVE_TIMEOUT_SECONDS} s") from None
+        finally:
+            if result is not None:
+                result.cancel()
         self._credits.record_acknowledgement(admission.header)
         return acknowledgement
 
-    async def _register_copies(self, registration: Registration, stored_masks: dict[str, int]) -> Signed | None:
-        """Return None after removing from `stored_masks` the nodes that have not reported their slices in time."""
+    async def _register_copies(
+        self,
+        registration: Registration,
+        stored_masks: dict[str, int],
+        first_result: asyncio.Future[RegistrationResult] | None = None,
+    ) -> Signed | None:
+        """Return None after removing from `stored_masks` the nodes that have not reported their slices in time.
+
+        `first_result` is that of a registration that was sent during the scatter.
+        """
         reported_masks: dict[str, int] | None = None
-        queues = itertools.chain([self._registration_queue], itertools.repeat(self._retry_queue))
+        results = [first_result or self._registration_queue.enqueue(registration)]
 
         async def register_update() -> Signed:
             nonlocal reported_masks
-            result = await next(queues).enqueue(registration)
+            result = await (results.pop() if results else self._retry_queue.enqueue(registration))
             if result.reported_masks is not None:
                 earlier = reported_masks or {}
                 reported_masks = {key: earlier.get(key, 0) | result.reported_masks.get(key, 0) for key in stored_masks}

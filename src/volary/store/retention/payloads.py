@@ -3,10 +3,14 @@
 It needs no copy of those that are safe on the storage nodes.
 """
 
+import itertools
+import sys
+
 from volary.protocol.admission import UNREAD_PAYLOAD_REASONS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import decode_object
+from volary.protocol.placement import COPY_COUNT
 from volary.store.chain.index import ChainIndex
 from volary.store.peers.replication import BlobDestroyedError, BlobOnNodesError, ReplicatedBlobs
 from volary.store.peers.scarce_updates import ScarceUpdates
@@ -29,12 +33,11 @@ class RetainedPayloads:
         ids_by_manifest = self._ids_by_manifest = {data: await self._list_update_ids(data) for data in manifests}
         await self._blobs.storage.inventories.wait_for_first_polls()
         local_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
-        versions = {
-            update_id: version
-            for version, update_ids in enumerate(ids_by_manifest.values(), head_version + 1 - len(manifests))
-            for update_id in update_ids
-            if update_id not in local_ids
-        }
+        versions: dict[str, int] = {}
+        for version, update_ids in enumerate(ids_by_manifest.values(), head_version + 1 - len(manifests)):
+            if remote_ids := list(itertools.filterfalse(local_ids.__contains__, update_ids)):
+                scarce_ids = self._blobs.storage.holdings.find_scarce_slices(remote_ids, COPY_COUNT)
+                versions.update(dict.fromkeys(scarce_ids, version))
         sliced_ids = set(filter(self._blobs.storage.is_retained, versions))
         for update_id in sliced_ids - await self._scarce_updates.select_held_by_peers(sliced_ids):
             del versions[update_id]
@@ -47,7 +50,8 @@ class RetainedPayloads:
         data = await self._blobs.read_blob(BlobKind.CHAIN, decode_object(manifest, Manifest).record_hash)
         record = decode_object(data, VersionRecord)
         rejected_ids = [update.update_id for update in record.rejected if update.reason not in UNREAD_PAYLOAD_REASONS]
-        return [update.update_id for update in record.merged] + rejected_ids
+        # The holdings intern their IDs too, so a lookup compares no characters.
+        return list(map(sys.intern, [update.update_id for update in record.merged] + rejected_ids))
 
     async def repair_payloads(self) -> None:
         """Fetch those that the last call of `find_missing_payloads` found."""

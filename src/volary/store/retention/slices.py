@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Callable, Collection, Set
+from collections.abc import Callable, Collection, Iterable, Set
 
 from volary.protocol.monitoring import StorageStatus
 from volary.protocol.placement import AGREEMENT_COUNT, COPY_COUNT
@@ -18,6 +18,7 @@ ABANDONED_SECONDS = 120.0
 _MAX_REPAIR_COUNT = MAX_BATCH_SIZE
 """Updates of which one node gets a third copy in one pass."""
 _SCAN_CHUNK_SIZE = 2048
+_LOOKUP_CHUNK_SIZE = 128
 _MAX_UNCORROBORATED_COUNT = 4096
 """Updates that only one node reports, whose outcome one pass looks up. That node may have invented them."""
 
@@ -68,13 +69,15 @@ class SliceMaintenance:
         if not change_times:
             return
         await self._chain.catch_up()
+        await self._look_up_versions()
         view = self._ledger.view
-        self._versions = {name: version for name, version in self._versions.items() if name in change_times}
+        for name in self._versions.keys() - change_times.keys():
+            del self._versions[name]
         new_ids = change_times.keys() - self._versions.keys() - view.pending.keys()
         single_ids = list(itertools.filterfalse(self._storage.holdings.is_corroborated, new_ids))
         new_ids.difference_update(single_ids)
         new_ids.update(random.sample(single_ids, min(len(single_ids), _MAX_UNCORROBORATED_COUNT)))
-        self._versions |= {name: outcome.version or 0 for name, outcome in self._chain.get_outcomes(new_ids).items()}
+        self._add_versions(new_ids)
         last_expired_version = view.head.version - self._retained_version_count
         released_ids = [name for name, version in self._versions.items() if version <= last_expired_version]
         # An update that has left the inbox is in the index only once that has caught up.
@@ -84,6 +87,18 @@ class SliceMaintenance:
         self._storage.inventories.release_updates(released_ids)
         for name in released_ids:
             self._versions.pop(name, None)
+
+    async def _look_up_versions(self) -> None:
+        """Do most of a pass's queries in parts, between which the event loop serves requests."""
+        holdings = self._storage.holdings
+        new_ids = holdings.change_times.keys() - self._versions.keys() - self._ledger.view.pending.keys()
+        update_ids = list(filter(holdings.is_corroborated, new_ids))
+        for start in range(0, len(update_ids), _LOOKUP_CHUNK_SIZE):
+            self._add_versions(update_ids[start : start + _LOOKUP_CHUNK_SIZE])
+            await asyncio.sleep(0)
+
+    def _add_versions(self, update_ids: Iterable[str]) -> None:
+        self._versions |= {name: outcome.version or 0 for name, outcome in self._chain.get_outcomes(update_ids).items()}
 
     async def repair_pending_updates(self) -> None:
         """Only reachable copies count, since the next step needs them.

@@ -7,6 +7,7 @@ It remains a source, because the disk may still be readable.
 """
 
 import functools
+import itertools
 import sys
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
@@ -84,7 +85,7 @@ class Holdings:
     ) -> dict[str, int]:
         included_ids = self.masks.keys() & node_ids
         if copy_count + len(self.masks) - len(included_ids) <= COPY_COUNT:
-            unknown_ids = [update_id for update_id in update_ids if update_id not in self._durable_ids]
+            unknown_ids = list(itertools.filterfalse(self._durable_ids.__contains__, update_ids))
             update_ids = self._scan_updates(unknown_ids, COPY_COUNT, self.masks)
             self._durable_ids.update(set(unknown_ids).difference(update_ids))
         return self._scan_updates(update_ids, copy_count, included_ids)
@@ -103,6 +104,8 @@ class Holdings:
         return {key: masks.get(update_id, 0) for key, masks in self.masks.items() if key not in self.failing_ids}
 
     def is_durable(self, update_id: str) -> bool:
+        if self._reporter_counts.get(update_id, 0) < COPY_COUNT:
+            return False
         return select_covered(self.get_counted_masks(update_id).values(), COPY_COUNT) == self.full_mask
 
     def select_sources(self, update_id: str, mask: int, node_ids: Iterable[str]) -> dict[str, int]:

@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from volary.concurrency import Notifier, cancel_tasks
+from volary.concurrency import cancel_tasks
 from volary.protocol.errors import UnavailableError
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.protocol.storage import INVENTORY_PATH, InventoryChanges, InventoryQuery
@@ -59,7 +59,8 @@ class Inventories:
         self._holdings = holdings
         self._followers: dict[str, _Follower] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._changed = Notifier()
+        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        """Each with its condition. Waking every task for every answer would cost more than the answers."""
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks.values())
@@ -124,8 +125,17 @@ class Inventories:
         while not condition():
             if time.monotonic() >= deadline:
                 return False
-            await self._changed.wait(deadline - time.monotonic())
+            self._waiters[waiter := asyncio.get_running_loop().create_future()] = condition
+            try:
+                await asyncio.wait([waiter], timeout=deadline - time.monotonic())
+            finally:
+                del self._waiters[waiter]
         return True
+
+    def _wake_waiters(self) -> None:
+        for waiter, condition in self._waiters.items():
+            if not waiter.done() and condition():
+                waiter.set_result(None)
 
     async def wait_for_first_polls(self) -> None:
         """Until a node's first poll has ended, the holdings lack everything that it holds."""
@@ -153,7 +163,7 @@ class Inventories:
                 if follower.state != "unreachable":
                     logger.info("storage node is unreachable", extra={"node": node_id, "error": str(error)})
                 follower.state, follower.poll_time, interval = "unreachable", start_time, _RETRY_SECONDS
-                self._changed.notify_all()
+                self._wake_waiters()
             await asyncio.sleep(start_time + interval - time.monotonic())
 
     async def _poll_node(self, node_id: str, follower: _Follower) -> int:
@@ -165,7 +175,7 @@ class Inventories:
             count += len(changes.masks)
             self._apply_changes(node_id, follower, changes)
             follower.poll_time, follower.answer_time = start_time, time.monotonic()
-            self._changed.notify_all()
+            self._wake_waiters()
 
         releases, denied_fingerprints = follower.releases[:PAGE_SIZE], self._membership.denied_fingerprints
         query = InventoryQuery(follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE, True)
