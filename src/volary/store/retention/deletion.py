@@ -7,6 +7,7 @@ on its peers' copies instead. It confirms no copy of its own from before it asks
 of several such replicas to ask counts none of the others.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import itertools
@@ -39,15 +40,18 @@ class ArchiveCollector:
         self._snapshots = snapshots
         self._unreferenced_deltas: dict[tuple[str, int], int] = {}
         """(name, modification time) to the head version at which it was first seen unreferenced."""
+        self._lock = asyncio.Lock()
+        """A pass selects its files before it asks the peers, so a concurrent one would delete them first."""
         self.is_relying_on_peers = False
 
     async def delete_expired(self, plan: RetentionPlan, local_deltas: set[str], shortage: SpaceShortage | None) -> None:
         """`local_deltas` was listed before the ledger was read for `plan`."""
-        self.is_relying_on_peers = shortage is not None
-        try:
-            await self._delete_files(plan, local_deltas, shortage)
-        finally:
-            self.is_relying_on_peers = False
+        async with self._lock:
+            self.is_relying_on_peers = shortage is not None
+            try:
+                await self._delete_files(plan, local_deltas, shortage)
+            finally:
+                self.is_relying_on_peers = False
 
     async def _delete_files(self, plan: RetentionPlan, local_deltas: set[str], shortage: SpaceShortage | None) -> None:
         snapshots = self._snapshots
