@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import gc
+import weakref
 from types import SimpleNamespace
 
 import pytest
@@ -24,6 +26,7 @@ from volary.storage import admission, node, submission
 from volary.storage.admission import UploadPacer
 from volary.storage.node import MAX_SERVER_ROSTER_AGE_SECONDS
 from volary.storage.submission import StorageSubmissions
+from volary.store.server import heap
 from volary.store.shards import inventories
 from volary.store.shards.bundles import create_bundle
 
@@ -206,3 +209,15 @@ async def test_a_trainer_has_one_refused_small_update_stored_per_acknowledged_on
         assert await submit_update(2) == (False, True)  # The first is still pending.
         assert await submit_update(1) == (True, False)
         assert await submit_update(2, "1" * 32) == (False, False)
+
+
+@pytest.mark.integration
+async def test_a_node_frees_reference_cycles_without_the_automatic_collector(tmp_path, monkeypatch):
+    monkeypatch.setattr(heap, "TRIM_INTERVAL", 2.0)
+    async with ShardedCluster(tmp_path, 1) as cluster:
+        cluster.callback(gc.enable)
+        gc.disable()
+        connection = asyncio.Event()
+        connection.cycle, reference = connection, weakref.ref(connection)
+        del connection
+        await wait_until(lambda: reference() is None)

@@ -35,7 +35,7 @@ from volary.storage.metrics import StorageMetrics
 from volary.storage.scatter import Scatter
 from volary.storage.submission import StorageSubmissions
 from volary.store.api.downloads import DownloadPacer
-from volary.store.server.heap import TRIM_INTERVAL, trim_heap
+from volary.store.server.heap import collect_garbage_periodically
 from volary.store.shards.calls import StorageCalls
 from volary.store.submit.uploads import Uploads
 
@@ -125,7 +125,7 @@ async def run_gateway(
             run_periodically(gateway.follow_store, FOLLOW_INTERVAL),
             run_periodically(gateway.scatter.probe_nodes, _MAINTENANCE_INTERVAL),
             run_periodically(gateway.maintain_resources, _MAINTENANCE_INTERVAL),
-            run_periodically(trim_heap, TRIM_INTERVAL),
+            collect_garbage_periodically(),
         )
 
 

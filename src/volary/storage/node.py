@@ -27,7 +27,7 @@ from volary.storage.gateway import GatewaySettings, run_gateway_process
 from volary.storage.slice_log import SCRUB_INTERVAL, SliceLog
 from volary.storage.step_sessions import PRELOAD_INTERVAL, StepSessions
 from volary.store.ledger.membership import ROSTER_NAME
-from volary.store.server.heap import TRIM_INTERVAL, trim_heap
+from volary.store.server.heap import collect_garbage_periodically
 from volary.store.shards.calls import StorageCalls
 
 MAX_SERVER_ROSTER_AGE_SECONDS = 30.0
@@ -136,6 +136,6 @@ async def run_storage_node(
             run_periodically(node.log.disk.probe_disk, PROBE_INTERVAL),
             run_periodically(node.log.retry_unreadable_records, _READ_RETRY_INTERVAL),
             run_periodically(node.log.scrub_records, SCRUB_INTERVAL),
-            run_periodically(trim_heap, TRIM_INTERVAL),
+            collect_garbage_periodically(),
             run_periodically(ExpiryMonitor(config.credentials).log_expiry, _EXPIRY_INTERVAL),
         )
