@@ -16,7 +16,7 @@ about 7.7 intervals as long as a version takes under half of one, so the interva
 | The store publishes an interval from the duration of its saves | Chosen. A trainer reads it with each head, so a change takes effect at once |
 
 A replica measures each save without the upload, whose speed the sender controls, and shares the median in its heartbeat. Each replica integrates the lower median of those figures,
-less 0.25 s and four round trips between the replicas. The interval is an unsigned hint: a false one can hold the trainers of one replica at 20 s, which a replica could also do by answering slowly.
+less 0.08 s and four round trips between the replicas. The interval is an unsigned hint: a false one can hold the trainers of one replica at 20 s, which a replica could also do by answering slowly.
 
 **Wrong guess:** that the controller was enough. Each change of the interval moves all due times together, and that aligned the trainers into bursts, which it took for overload.
 In the closed loop of `tests/store/test_submit_pacer.py` (1,000 trainers, a version every 1.25 s, from 45 to 110 s):
@@ -29,6 +29,11 @@ In the closed loop of `tests/store/test_submit_pacer.py` (1,000 trainers, a vers
 
 A gain of 0.2 instead of 0.5 left queues of 0.8 to 1.3 s. A decline of 0.1 s a second instead of 0.25 used only 75% of a weak store.
 The interval starts short, so a store of 100 saves a second first queues for up to 10 s, and needs 40 s to recover.
+
+**The first target was too lax.** That table has a target of 0.25 s, a gain of 0.5, and the current round trips. On `standin.toml` the load also delayed the heartbeats, which raised the target:
+the store settled at 250 to 290 updates a second with a median acknowledgement of 1.2 s, and needed 13 versions for the 80% that took 8 at 200 a second. The target is now 0.08 s, with the shortest recent round trip.
+The interval decays towards its minimum, so each 0.1 s above the target adds only 1.5 s, and slow disks cannot push it to 20 s. With a gain of 1 and a decay of 15 s, the closed loop uses 91 to 98% of the capacity
+with a p99 of 0.55 to 1.05 s. A gain of 1.5 used 84 to 93%.
 
 ## One slow upload
 

@@ -73,7 +73,7 @@ def run_pacer(replicas, trainer_count=1200):
 
 
 def test_one_replica_does_not_move_the_interval():
-    assert run_pacer([create_health(0.1), create_health(1e9), create_health(None)]) == pytest.approx(2.4)
+    assert run_pacer([create_health(0.05), create_health(1e9), create_health(None)]) == pytest.approx(2.4)
     assert run_pacer([create_health(9.0), create_health(9.0), create_health(0.0)]) == 20
 
 
@@ -82,6 +82,15 @@ def test_slow_saves_do_not_throttle_a_small_roster():
 
 
 def test_distance_between_replicas_is_no_overload():
-    replicas = [create_health(0.7, name, dict.fromkeys(set("abc") - {name}, 0.15)) for name in "abc"]
+    replicas = [create_health(0.7, name, dict.fromkeys(set("abc") - {name}, 0.16)) for name in "abc"]
     assert run_pacer(replicas) == pytest.approx(2.4)
     assert run_pacer([create_health(0.7)]) > 6
+
+
+def test_heartbeats_that_the_load_delays_do_not_hide_it():
+    pacer = SubmitPacer()
+    for now in range(100):
+        seconds = 0.16 if now else 0.002
+        replicas = [create_health(0.7, name, dict.fromkeys(set("abc") - {name}, seconds)) for name in "abc"]
+        pacer.update_interval(now, replicas, 1200, 0)
+    assert pacer.interval_seconds > 6

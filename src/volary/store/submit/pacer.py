@@ -3,6 +3,7 @@
 Invariant: the interval stays within the roster's range, whatever the peers report. It affects only speed.
 """
 
+import math
 import statistics
 from collections import deque
 from collections.abc import Sequence
@@ -13,12 +14,14 @@ from volary.store.peers.latency import compute_majority_latencies
 
 MIN_UPDATES_PER_SECOND = 50
 """Saves that are slow at this rate are not slow because of it."""
-TARGET_SAVE_SECONDS = 0.25
+TARGET_SAVE_SECONDS = 0.08
 _ROUND_TRIPS_PER_SAVE = 4
+_MAX_ROUND_TRIP_GROWTH = 1e-4
+"""Seconds per second. Load also delays heartbeats, and must not raise the target."""
 _SAMPLE_WINDOW_SECONDS = 1.0
-_GAIN = 0.5
-_DECAY_SECONDS = 30.0
-"""Makes the replicas' intervals converge, also after a restart."""
+_GAIN = 1.0
+_DECAY_SECONDS = 15.0
+"""Makes the replicas' intervals converge, and bounds the cost of saves that are slow at any rate."""
 _MAX_GROWTH = 0.5
 """Seconds per second. At 1, no update would become due."""
 _MAX_DECLINE = 0.25
@@ -32,6 +35,7 @@ class SubmitPacer:
         """The median of this replica's recent saves. None: it had none."""
         self._samples: deque[tuple[float, float]] = deque()
         self._update_time: float | None = None
+        self._round_trip_seconds = math.inf
 
     def observe_save(self, now: float, seconds: float) -> None:
         self._samples.append((now, seconds))
@@ -46,13 +50,22 @@ class SubmitPacer:
 
         min_seconds = compute_roster_interval(trainer_count, version)
         max_seconds = min(trainer_count / MIN_UPDATES_PER_SECOND, DESIGN_INTERVAL_SECONDS)
-        slope = _GAIN * _compute_excess_seconds(replicas) - (self.interval_seconds - min_seconds) / _DECAY_SECONDS
+        excess_seconds = _get_median_save_seconds(replicas) - self._update_target(replicas, elapsed_seconds)
+        slope = _GAIN * excess_seconds - (self.interval_seconds - min_seconds) / _DECAY_SECONDS
         seconds = self.interval_seconds + elapsed_seconds * min(_MAX_GROWTH, max(-_MAX_DECLINE, slope))
         self.interval_seconds = min(max_seconds, max(min_seconds, seconds))
 
+    def _update_target(self, replicas: Sequence[ReplicaHealth], elapsed_seconds: float) -> float:
+        """Return the duration of a save that waits in no queue."""
+        latencies = [seconds for seconds in compute_majority_latencies(replicas).values() if seconds > 0]
+        if not latencies:
+            return TARGET_SAVE_SECONDS
+        max_seconds = self._round_trip_seconds + _MAX_ROUND_TRIP_GROWTH * elapsed_seconds
+        self._round_trip_seconds = min(statistics.median_low(latencies), max_seconds)
+        return TARGET_SAVE_SECONDS + _ROUND_TRIPS_PER_SAVE * self._round_trip_seconds
 
-def _compute_excess_seconds(replicas: Sequence[ReplicaHealth]) -> float:
+
+def _get_median_save_seconds(replicas: Sequence[ReplicaHealth]) -> float:
     """The lower median ignores one slow or lying replica as soon as another one saves updates."""
     durations = [health.save_seconds for health in replicas if health.save_seconds is not None]
-    round_trip_seconds = statistics.median_low(list(compute_majority_latencies(replicas).values()) or [0.0])
-    return statistics.median_low(durations or [0.0]) - TARGET_SAVE_SECONDS - _ROUND_TRIPS_PER_SAVE * round_trip_seconds
+    return statistics.median_low(durations or [0.0])
