@@ -1,6 +1,7 @@
 """A replica that lacks many blobs fetches them in batches."""
 
 import asyncio
+import time
 from unittest import mock
 
 import pytest
@@ -50,7 +51,9 @@ def create_slow_peer(monkeypatch, get_blob, get_seconds, batch_sizes):
         batch_sizes.append(len(names := decode_object(body, list[str])))
         return encode_object(list(map(get_blob, names)))
 
-    monkeypatch.setattr(replication, "time", mock.Mock(monotonic=lambda: sum(map(get_seconds, batch_sizes))))
+    monkeypatch.setattr(
+        replication, "time", mock.Mock(wraps=time, monotonic=lambda: sum(map(get_seconds, batch_sizes)))
+    )
     return mock.Mock(fetch_resource=fetch_resource, list_reachable_peers=lambda: ["slow"])
 
 

@@ -29,6 +29,7 @@ _MAX_NAMES_PER_REQUEST = 1024
 _TARGET_REQUEST_SECONDS = 6.0
 """Sets the size of a batch. It is far above the latency of an overloaded peer, or the batches would never grow."""
 _MAX_BATCH_GROWTH = 4
+_VERIFICATION_SLICE_SECONDS = 0.002
 _SINGLE_FETCH_COUNT = 32
 """Blobs that are requested singly, after which batches are tried again if any of them has arrived."""
 _BATCH_PENALTY_SECONDS = 300.0
@@ -208,8 +209,7 @@ class ReplicatedBlobs:
                 contents: list[bytes | None] = decode_object(body or b"", _Batch)
                 received = list(zip(batch, contents, strict=False))
                 blobs = [Blob(kind, name, memoryview(data)) for name, data in received if data is not None]
-                for blob in blobs:
-                    self.verify_peer_blob(blob)
+                await self._verify_batch(blobs)
             except (UnavailableError, IntegrityError) as error:
                 if isinstance(error, DeadlineError):
                     self._penalty_end_times[peer] = time.monotonic() + _BATCH_PENALTY_SECONDS
@@ -221,6 +221,15 @@ class ReplicatedBlobs:
                 return
             factor = _TARGET_REQUEST_SECONDS / max(seconds, _TARGET_REQUEST_SECONDS / _MAX_BATCH_GROWTH)
             batch_size = min(math.ceil(factor * len(received)), _MAX_NAMES_PER_REQUEST)
+
+    async def _verify_batch(self, blobs: list[Blob]) -> None:
+        """A whole batch would occupy the event loop for up to half a second."""
+        start_time = time.thread_time()
+        for blob in blobs:
+            self.verify_peer_blob(blob)
+            if time.thread_time() - start_time > _VERIFICATION_SLICE_SECONDS:
+                await asyncio.sleep(0)
+                start_time = time.thread_time()
 
     async def select_missing(self, kind: BlobKind, names: Iterable[str]) -> set[str]:
         return await asyncio.to_thread(self.directory.select_missing, kind, names)
