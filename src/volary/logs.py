@@ -18,6 +18,9 @@ class JsonFormatter(logging.Formatter):
 
 
 def configure_logging() -> None:
+    # No line has these fields, and a replica logs twice per update. The logging HOWTO documents the four switches.
+    logging._srcfile = None
+    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

@@ -152,8 +152,8 @@ class Certifier:
 
         try:
             while tasks and (waits_for_all or len(signatures) + len(tasks) >= quorum.threshold):
-                done, _ = await asyncio.wait(tasks, timeout=plan.get_timeout(), return_when=asyncio.FIRST_COMPLETED)
-                expected_count = len(signatures) + len(done)
+                condition = asyncio.ALL_COMPLETED if plan.spare_ids else asyncio.FIRST_COMPLETED
+                done, _ = await asyncio.wait(tasks, timeout=plan.get_timeout(), return_when=condition)
                 for task in done:
                     member_id, answer = tasks.pop(task), task.result()
                     if answer is Verdict.PENDING and not backoffs[member_id].is_expired:
@@ -166,8 +166,7 @@ class Certifier:
                         self._preferences[type(statement)].record_certificate(plan, signatures.keys())
                         first, *others = signatures.values()
                         return Signed(unsigned.body, first.certificate, first.signature, self._chain_id, tuple(others))
-                if not done or len(signatures) < expected_count:
-                    tasks |= {self._ask_signer(member_id, *request): member_id for member_id in plan.take_spare_ids()}
+                tasks |= {self._ask_signer(member_id, *request): member_id for member_id in plan.take_spare_ids()}
         finally:
             for task in tasks:
                 task.cancel()

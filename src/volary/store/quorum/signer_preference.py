@@ -20,7 +20,7 @@ _SMOOTHING_FACTOR = 0.1
 class RequestPlan:
     first_ids: Collection[str]
     spare_ids: Collection[str]
-    """They are asked after `spare_delay`, or as soon as a first signer answers without a valid signature."""
+    """They are asked after `spare_delay`, or once the first signers' answers are no quorum."""
     spare_delay: float
     start_time: float
 
