@@ -1,6 +1,7 @@
 """The work that storage nodes do before and after a step, and the process that drives it at a replica."""
 
 import asyncio
+import functools
 import signal
 
 import pytest
@@ -68,12 +69,24 @@ async def test_a_node_reads_the_slices_that_it_took_over_after_the_preload(tmp_p
         await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
 
 
-async def test_a_commit_frees_the_step_processes_and_fills_the_download_caches(tmp_path, monkeypatch):
+async def test_a_commit_frees_the_children_keeps_their_outputs_and_fills_the_download_caches(tmp_path, monkeypatch):
     monkeypatch.setattr(step_sessions, "IDLE_SECONDS", 3600.0)
+    answers = []
+
+    async def record_answer(call, progress, sessions):
+        answers.append((sessions, call, progress))
+        return progress
+
     async with ShardedCluster(tmp_path, 3) as cluster:
+        for node in cluster.nodes.values():
+            intercept_step(node, functools.partial(record_answer, sessions=node.sessions))
         await commit_on_nodes(cluster)
-        nodes, gateways = cluster.nodes.values(), cluster.gateways.values()
-        await wait_until(lambda: all(node.sessions._idle_children and not node.sessions._sessions for node in nodes))
+        gateways = cluster.gateways.values()
+        sessions, call, progress = next(item for item in answers[::-1] if item[2].output_hashes)
+        await wait_until(lambda: all(task.done() for task in sessions._sessions.values()))
+        assert sessions._idle_children
+        late_progress = await sessions.advance_step("late/replica", replace(call, inputs=[]))
+        assert late_progress.output_hashes == progress.output_hashes
         key = (BlobKind.DELTA, cluster.replicas[0].chain.get_delta_hashes(1, 1)[1], False)
         await wait_until(lambda: all(key in gateway.cache._blobs for gateway in gateways))
 

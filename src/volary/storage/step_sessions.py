@@ -104,11 +104,14 @@ class StepSessions:
         await cancel_tasks(map(self._sessions.pop, idle_sessions))
 
     def end_committed_sessions(self, head_version: int) -> None:
-        """Each finishes its current round first, since a child that is interrupted must be replaced."""
+        """Free their children. Their outputs stay, since a late replica would otherwise have them computed again.
+
+        Each finishes its current round first, since a child that is interrupted must be replaced.
+        """
         if head_version != self._head_version:
             self._head_version = head_version
             for session in self._sessions:
-                if session.version is not None and session.version <= head_version:
+                if session.commit_time is None and session.version is not None and session.version <= head_version:
                     session.commit_time = time.monotonic()
                     session.inputs.put_nowait(b"")
 
@@ -125,7 +128,8 @@ class StepSessions:
 
     async def start_spare_child(self, buffer_size: int) -> None:
         """The next step can start before this node has heard of the last one's commit, so it needs two."""
-        spare_count = max(1, 2 - len(self._sessions)) if buffer_size >= _MIN_BUSY_BUFFER_SIZE else 0
+        running_count = sum(not task.done() for task in self._sessions.values())
+        spare_count = max(1, 2 - running_count) if buffer_size >= _MIN_BUSY_BUFFER_SIZE else 0
         if len(self._idle_children) < spare_count:
             self._idle_children.append(await start_child())
 
@@ -182,9 +186,7 @@ class StepSessions:
                     await child.close()
         except (OSError, IntegrityError) as error:
             session.error = repr(error)
-        if session.error is None:
-            self._sessions.pop(session, None)
-        else:
+        if session.error is not None:
             logger.warning("a step failed", extra={"error": session.error})
         session.changed.notify_all()
 
