@@ -27,6 +27,11 @@ At full size the head took 0.2 s to reach a trainer, the delta 0.5 s, and the lo
 
 The test bed's process server also imports five modules that libraries load at their first use, as it does all others. That saves each of its trainers about 35 ms at the start, and a real trainer nothing.
 
+A test-bed trainer's CPU time until its first load fell from 208 to 140 ms at 1M parameters, in one run each with 24 trainers. The relay then got the store client's TLS context, and the test bed splits its holdout once, about 3 ms each.
+Of the rest, 60% is the connection: four handshakes, the other contexts, the certificates and nine requests. In the stand-in the median first load came at 8.1 instead of 9 s; its 1,000 forks alone take 5 s.
+
+**Not done:** starting before a majority has confirmed the roster, which would halve the handshakes. That confirmation is what stops the keys of removed replicas from deceiving a restarted trainer.
+
 ## A slow replica
 
 In a later run at full size, the head's p99 was 6 s. Exactly a fifth of the trainers ever missed versions, in banks whose other trainers were on time: one replica's machine was slow.

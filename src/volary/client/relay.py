@@ -22,7 +22,6 @@ from volary.concurrency import cancel_tasks
 from volary.configuration import Credentials, Section
 from volary.identity.certificates import get_relay_dns_name
 from volary.identity.roster import parse_url
-from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import rank_candidates
 from volary.protocol.encoding import PositiveCount
@@ -110,7 +109,7 @@ class Relay:
     @contextlib.asynccontextmanager
     async def serve(self, credentials: Credentials) -> AsyncIterator[None]:
         host, port = parse_url(self._config.url)
-        self._transport = Transport(create_client_context(credentials), get_relay_dns_name(get_bank(self._member_id)))
+        self._transport = Transport(self._client.tls_context, get_relay_dns_name(get_bank(self._member_id)))
         async with (
             contextlib.aclosing(self._transport),
             contextlib.aclosing(self.cache),

@@ -131,7 +131,7 @@ class StoreClient:
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
         self._roster_proof_time = -math.inf
-        self._context = create_client_context(config.credentials)
+        self.tls_context = create_client_context(config.credentials)
         self._expiry = ExpiryMonitor(config.credentials)
         self._witnessed_failure_count = -1
         self._payload_indices = itertools.count()
@@ -174,7 +174,7 @@ class StoreClient:
         await self._storage_transport.aclose()
 
     def _create_transport(self, server_name: str = REPLICA_DNS_NAME) -> Transport:
-        return Transport(self._context, server_name, may_use_proxy=True, get_chain_id=lambda: self.verifier.chain_id)
+        return Transport(self.tls_context, server_name, may_use_proxy=True, get_chain_id=lambda: self.verifier.chain_id)
 
     async def maintain_upload_path(self) -> NoReturn:
         """Until cancelled, keep a connection ready for `submit_update`. It saves round trips with large updates."""

@@ -8,5 +8,5 @@ from volary.fraud.input.schema import FeatureSchema
 
 def split_holdout(dataset: Dataset, schema: FeatureSchema) -> Sample:
     """`training` has every other record. If no record would remain for it, none is held out."""
-    split = HoldoutSplit(0.0) if HoldoutSplit().is_held_out(dataset).all() else HoldoutSplit()
-    return split_dataset(dataset, split)
+    sample = split_dataset(dataset, HoldoutSplit())
+    return sample if len(sample.training) else split_dataset(dataset, HoldoutSplit(0.0))
