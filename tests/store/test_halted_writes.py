@@ -11,7 +11,7 @@ from volary.store.server.endpoints import _create_route_groups
 
 pytestmark = pytest.mark.integration
 
-ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/model-certificates", "/v1/peer/")
+ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/model-certificates", "/v1/update-batches", "/v1/peer/")
 
 
 @pytest.fixture(params=["head after a restart", "head", "acknowledgement"])
