@@ -51,6 +51,18 @@ async def test_loop_runs_between_batches_and_light_accounts_finish_in_order():
     assert served == sorted(served)
 
 
+async def test_only_the_iteration_cost_of_a_step_ends_an_iteration():
+    queue, served = FairQueue(1, quantum=1, burst_seconds=1000, iteration_quanta=1), []
+
+    def run_step(key):
+        queue.charge_account(key, 1, iteration_cost=1 / 4)
+        served.append(key)
+
+    for key in "abcdefgh":
+        queue.enqueue_step(key, functools.partial(run_step, key))
+    assert served == list("abcd")
+
+
 async def test_cancelled_waiters_use_none_of_the_rate():
     queue = FairQueue(1000, 10)
     queue.charge_account("earlier", 100)

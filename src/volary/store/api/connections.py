@@ -249,10 +249,10 @@ class Connection(asyncio.BufferedProtocol):
             self.abort()
         elif self.socket.has_tls:
             link_seconds = self.socket.process_read() / self._connections.upload_bytes_per_second
-            cost = max(link_seconds, measure_step_seconds(start_time))
+            cost = max(link_seconds, cpu_seconds := measure_step_seconds(start_time))
             self._read_seconds += cost
             if not self._is_prepaid():
-                self.queue.charge_account(self.account, cost)
+                self.queue.charge_account(self.account, cost, iteration_cost=cpu_seconds)
         else:
             self._set_deadline(AUTHENTICATION_TIMEOUT)
             self.queue.charge_account(self.account, _QUANTUM_SECONDS)

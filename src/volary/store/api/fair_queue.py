@@ -95,11 +95,11 @@ class FairQueue:
         self._round = max(self._round, int(account.usage))
         return True
 
-    def charge_account(self, key: str, cost: float) -> None:
-        """A negative `cost` is a refund."""
+    def charge_account(self, key: str, cost: float, iteration_cost: float | None = None) -> None:
+        """A negative `cost` is a refund. Only `iteration_cost`, by default all, counts towards `iteration_quanta`."""
         seconds = cost / self.cost_per_second
         self._get_account(key).usage += cost / self._quantum
-        self._iteration_usage += max(0.0, cost / self._quantum)
+        self._iteration_usage += max(0.0, cost if iteration_cost is None else iteration_cost) / self._quantum
         self._next_time = max(self._next_time, time.monotonic() - self._burst_seconds) + seconds
 
     def acquire_share(self, key: str, cost: float = 0.0) -> asyncio.Future[None]:
