@@ -1,5 +1,6 @@
 """The rule version of the chain while the replicas run different releases."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -98,3 +99,19 @@ async def test_a_replica_that_only_asks_for_signatures_delays_the_commit_briefly
     signer, committer = create_signer(rank)
     committer.requested_version += is_requested
     assert await find_first_call_time(clock, signer, committer.commit_sealed_buffer) == expected_seconds
+
+
+async def test_a_seal_that_has_lost_its_race_does_not_delay_the_step(monkeypatch):
+    monkeypatch.setattr(scheduler, "COMMIT_STAGGER_SECONDS", 0)
+    signer, committer = create_signer(0)
+    view = signer._ledger.view
+    view.is_sealed, view.can_seal = False, lambda: not view.is_sealed
+
+    async def lose_race():
+        view.is_sealed = True
+        await asyncio.Event().wait()
+
+    committer.seal_buffer = lose_race
+    await asyncio.wait_for(signer.advance_chain(), 60)
+    await signer.close()
+    assert committer.compute_sealed_buffer.called

@@ -1,8 +1,10 @@
 """Decides when this replica seals or steps. The ranking only saves work: racing replicas produce the same version."""
 
+import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 
+from volary.concurrency import cancel_tasks, retrieve_exception
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit.committer import Committer
@@ -23,6 +25,7 @@ SPARE_SIGNER_DELAY_SECONDS = 3.0
 FOREIGN_RULE_TIMEOUT = 20.0
 """During an upgrade, how long a step of a later rule version is left to the replicas that run it."""
 
+_RACE_POLL_SECONDS = 0.1
 _TIMER_RESOLUTION = 0.001
 
 
@@ -40,6 +43,7 @@ class CommitScheduler:
         self._ledger = ledger
         self._committer = committer
         self._list_health = list_health
+        self._writes: set[asyncio.Task[object]] = set()
         self._opportunities: dict[str, tuple[tuple[int, int], float]] = {}
         """By action: the version and the sealed rule version for which it last became possible, and when."""
 
@@ -48,7 +52,7 @@ class CommitScheduler:
         if not (view.is_sealed or view.can_seal()) or select_rule_version(view, self._list_health()) is None:
             return
         if view.can_seal() and await self._wait_for_turn("seal", SEAL_STAGGER_SECONDS):
-            await self._committer.seal_buffer()
+            await self._run_until(self._committer.seal_buffer(), lambda: not view.can_seal())
         rule_version = select_rule_version(view, self._list_health())  # Another replica may have sealed meanwhile.
         if rule_version is None or not view.is_sealed or view.control.is_halted:
             return
@@ -62,7 +66,27 @@ class CommitScheduler:
         elif is_due or self._is_ranked() or self._get_age("step") >= SPARE_SIGNER_DELAY_SECONDS:
             await self._committer.compute_sealed_buffer(seal)
             if view.is_sealed and view.seal == seal and await self._wait_for_commit_turn(seal.version):
-                await self._committer.commit_sealed_buffer(seal)
+                await self._run_until(
+                    self._committer.commit_sealed_buffer(seal), lambda: view.head.version >= seal.version
+                )
+
+    async def close(self) -> None:
+        await cancel_tasks(self._writes)
+
+    async def _run_until(self, write: Coroutine[object, object, object], is_obsolete: Callable[[], bool]) -> None:
+        """A write that has lost a race takes several round trips to fail, for which the next action need not wait."""
+        self._writes.add(task := asyncio.create_task(write))
+        task.add_done_callback(self._writes.discard)
+        task.add_done_callback(retrieve_exception)
+        while not is_obsolete():
+            change = asyncio.create_task(self._ledger.changed.wait(_RACE_POLL_SECONDS))
+            try:
+                await asyncio.wait([task, change], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                change.cancel()
+            if task.done():
+                task.result()
+                return
 
     async def _wait_for_commit_turn(self, version: int) -> bool:
         """The first replica to finish the step commits it."""

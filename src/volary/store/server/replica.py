@@ -279,6 +279,7 @@ class Replica:
 
     async def close(self) -> None:
         await self.ledger_copier.copy_ledger()
+        await self.scheduler.close()
         services = self.submissions, self.committer, self.evaluations, self.certifier, self.confirmations.model_hashes
         transports = self.storage, self.peers, self._metadata
         for part in (self.fresh_heads, *services, self.segments, self.chain, self.ledger, self.blobs, *transports):

@@ -171,8 +171,8 @@ class Rounds:
         # A second copy would come from the same source as the one in progress.
         lagging_mask &= ~select_covered((mask for node_id, mask in self._copying_parts if node_id in assignment), 1)
         for *_, node_id, part in sorted(costly_parts):
-            if part & (lagging_mask | ~select_covered(map(self._masks.__getitem__, assignment), AGREEMENT_COUNT)):
-                self._start_worker(node_id, part)
+            covered_mask = select_covered(map(self._masks.__getitem__, assignment), AGREEMENT_COUNT)
+            self._start_worker(node_id, part & (lagging_mask | ~covered_mask))
 
     def _start_worker(self, node_id: str, mask: int) -> None:
         if added_mask := mask & ~self._masks[node_id]:
@@ -218,6 +218,8 @@ class Rounds:
                 self._copying_parts.add((node_id, mask))
                 await self._provide_slices(node_id, mask)
                 self._copying_parts.remove((node_id, mask))
+                # The worker could not vote until now, so these slices do not lag yet.
+                self._lag_start_times |= dict.fromkeys(list_slices(mask), time.monotonic())
                 self._copy_seconds[node_id] = round(time.monotonic() - start_time, 2)
             while node_id not in self._failed_ids and self._abort_cause is None:
                 if (input_count := len(self._inputs)) == answered_count and time.monotonic() < keep_alive_time:
