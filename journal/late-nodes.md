@@ -20,15 +20,40 @@ Keeping every third copy local would give 3.0 bytes per byte. But each failure w
 Five shared cores cannot run 14 nodes, so this is a small form: 8 nodes, one replica, 17.5M parameters, 320 trainers at 16 updates/s, round trips of 60 ms, and the pair that shares the most slices cut off.
 The counts that limit optional copies, repair and one copy order were scaled from 128 to 8. The history checker found no violation in any run.
 
-MEASUREMENTS
+The links are 70% full after the failure. Figures are the median and p99 of the acknowledgement in seconds, by the time of the submit. Each has only 130 to 190 samples, and other work shared the cores.
+
+| Variant | Before | From 3 s before the failure to 5 s after | 5 to 15 s | 15 to 25 s | The step with the failure |
+|---|---|---|---|---|---|
+| None of the changes | 1.1, 1.9 | 2.6, 7.7 | 1.9, 7.9 | 1.4, 3.0 | 8.6 |
+| | 1.7, 7.7 | 4.7, 9.4 | 3.6, 8.5 | 2.2, 6.3 | 10.7 |
+| | 1.0, 1.6 | 2.7, 7.5 | 2.1, 7.8 | 1.4, 3.2 | 6.9 |
+| | 1.1, 2.7 | 4.4, 11.8 | 6.2, 11.6 | 4.4, 8.6 | 8.8 |
+| Local copies for late nodes only | 1.0, 1.8 | 1.2, 7.6 | 1.8, 8.0 | 1.7, 4.6 | 9.8 |
+| All changes | 1.3, 2.4 | 1.7, 8.4 | 2.9, 5.5 | 2.2, 3.9 | 9.9 |
+| | 1.1, 1.9 | 1.7, 8.3 | 2.7, 5.2 | 1.1, 3.3 | 11.5 |
+| | 1.2, 2.0 | 1.5, 7.5 | 1.8, 5.9 | 1.3, 3.0 | 10.9 |
+
+So the median halves around the failure, and the p99 falls sooner. The step with the failure takes about 2 s longer, probably because uploads no longer pause during its copies.
+Under overload, local replacement alone cut the received bytes per update by 5% in one pair of runs, and the rate rose from 10.4 to 10.7 a second, which is within the noise.
+
+### Separate machines
+One run of the full form merged **182 updates/s**, so the target of 250 is missed. The median acknowledgement was 3 to 4.5 s already before the failure, with 11,672 refusals of the pacers.
+One node computed over twice as slowly as the others, and all gateways replaced it 16 s after the failure. The two steps after the failure took 17 and 15 s, of which 8 to 9 s were copies into that node.
+That commit also limited how much a gateway read in each iteration of its loop, so the run does not show which of the two held back the uploads.
+
+It led to three changes, which no run on separate machines has measured:
+- Bytes that wait for a late node stop the admissions at 2.5 s of the rate. Local copies had released them from the pacer's window, so the slowest node's queue could grow until it was replaced.
+- A node has 8 copy orders in progress instead of 4. A required copy had moved 12 MB/s, in waves of 1.5 s.
+- A gateway logs which nodes were late while its uploads queue.
 
 ## What did not help
 | Attempt | Result |
 |---|---|
-| 12 concurrent copy orders instead of 4, for a larger share of the full link | The step waited 2.5, 5.9 and 5.9 s for its copies, against 1.1 to 4.0 s. Each further order opens a cold connection. Not kept |
+| 12 concurrent copy orders instead of 4, for a larger share of the full link | In the small form, the step waited 2.5, 5.9 and 5.9 s for its copies, against 1.1 to 5.1 s. Its links and cores were full, and each further order opens a connection |
 | Postponing the third copies of pending updates, which take 6% of the links for about 15 s | Not tried: those updates would be less durable meanwhile |
 
 ## What stands in the way
 - **The uploads that are under way at a failed node** move after 4.8 s, which is the admission's hold plus the stall timeout. They are the peak of the p99.
 - **The step that loses two holders of a slice** waits 2.2 s for the timeout, and then for a copy through a link that the uploads now keep full.
+- **The slowest node sets the rate of all.** Under congestion, it could get only the slices that lack two other holders, and the rest could stay local. The gateways must then agree on that node, or a step finds two holders incomplete. Not built.
 - **The links.** At 85% of their limit, the small form does not return to normal with any variant. There, one update occupies a link ten times as long as at full size, so the pacer's target delay holds only three.

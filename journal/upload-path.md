@@ -25,7 +25,8 @@ Rates are per node at 400 updates/s, six nodes and five replicas. They are count
 | The scrub reads at most 100 updates a second | 550 a second, under the interpreter lock | A pass over 32 versions takes 150 s instead of 28 s. With full-size updates it takes 14 minutes, as before |
 | A garbage collection every 30 s | The main process grew from 56 to 760 MB in 7 minutes | Not measured at full size |
 
-MEASUREMENTS
+At full size, with all changes up to the downloads, the store merged 330 updates/s. The median acknowledgement was still 0.46 s, of which 0.28 s passed before a replica had the registration and the copies,
+and a node's event loop was 41% busy. The aims of 0.15 s and 35% at 400 updates/s were missed. The registration during the scatter, the avoidance of a slow replica and the cheaper search followed from that run.
 
 A closed connection is a reference cycle, at both ends, and keeps its TLS buffers and the frames of a cancelled request. With the collector off, 60 cancelled calls left all 120 TLS objects and 7 MB.
 The collector counts objects and not bytes, so it rarely runs on a node. There are several cycles, one of them inside uvloop, so breaking them was no option.

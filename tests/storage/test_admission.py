@@ -11,6 +11,7 @@ from tests.support.slices import SLICED_LAYOUT
 from volary.protocol.errors import Reason, RefusalError
 from volary.storage import admission, scatter
 from volary.storage.admission import TARGET_SCATTER_SECONDS, UploadPacer
+from volary.storage.submission import StorageSubmissions
 
 SIZE = 1_000_000
 
@@ -85,6 +86,25 @@ async def test_the_trainer_that_has_waited_longest_is_admitted_first(monkeypatch
     pacer.scattering_bytes = 0
     await asyncio.gather(*tasks.values())
     assert admitted == [30, 5, 0]
+
+
+async def test_writes_to_a_late_node_stop_the_admissions_until_they_end(monkeypatch):
+    monkeypatch.setattr(admission, "ADMISSION_HOLD_SECONDS", 0.05)
+    pacer, has_answered = UploadPacer(SIZE, lambda: 0.0), asyncio.Event()
+
+    async def store_bundle(bundle, stored_masks, on_durable, is_congested):
+        on_durable()
+        await has_answered.wait()
+        return 0.0
+
+    submissions = StorageSubmissions(SLICED_LAYOUT, None, SimpleNamespace(store_bundle=store_bundle), pacer)
+    for _ in range(3):
+        await submissions._scatter_bundle(None, SIZE, {})
+    with pytest.raises(RefusalError):
+        await pacer.wait_for_admission(0)
+    has_answered.set()
+    await asyncio.gather(*submissions._scatters)
+    assert (pacer.scattering_bytes, pacer.late_bytes) == (0, 0)
 
 
 async def test_the_penalty_of_a_node_doubles_only_while_its_fault_recurs(monkeypatch):

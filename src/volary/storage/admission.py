@@ -14,6 +14,8 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.storage import ADMISSION_HOLD_SECONDS
 
 TARGET_SCATTER_SECONDS = 0.8
+MAX_LATE_SECONDS = 2.5
+"""Covers the stall timeout of a failed node, and keeps the queue at a slow one short of its replacement."""
 MIN_BYTES_PER_SECOND = 100_000
 
 _BURST_SECONDS = 0.2
@@ -57,6 +59,8 @@ class UploadPacer:
         self._get_time = get_time
         self.scattering_bytes = 0
         """It stops admissions at once when the nodes slow down, which the rate follows only after a scatter."""
+        self.late_bytes = 0
+        """Likewise, of the updates that are durable while a late node has yet to store its slices."""
         self._queue = _OldestFirstLock()
         self._next_time = self._sample_time = get_time()
 
@@ -80,7 +84,7 @@ class UploadPacer:
         """
         try:
             async with asyncio.timeout(ADMISSION_HOLD_SECONDS), self._queue.acquire(self._get_time() - waited_seconds):
-                while self.scattering_bytes > max(size, self.bytes_per_second * TARGET_SCATTER_SECONDS):
+                while self._is_window_full(size):
                     self._next_time = max(self._next_time, self._get_time() + _WINDOW_POLL_SECONDS)
                     await asyncio.sleep(_WINDOW_POLL_SECONDS)
                 if (seconds := self._next_time - self._get_time()) > 0:
@@ -89,6 +93,10 @@ class UploadPacer:
         except TimeoutError:
             message = f"the node admits {self.bytes_per_second:.0f} bytes a second"
             raise RefusalError(Reason.RATE_LIMITED, message) from None
+
+    def _is_window_full(self, size: int) -> bool:
+        windows = (self.scattering_bytes, TARGET_SCATTER_SECONDS), (self.late_bytes, MAX_LATE_SECONDS)
+        return any(used_size > max(size, self.bytes_per_second * seconds) for used_size, seconds in windows)
 
     def reserve_bytes(self, size: int) -> float:
         """Return the seconds until the next upload may begin."""

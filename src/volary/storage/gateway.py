@@ -7,6 +7,7 @@ loop for both was the limit of a node's throughput (journal/storage-throughput.m
 import asyncio
 import contextlib
 import functools
+import logging
 import os
 import pickle
 import signal
@@ -49,6 +50,9 @@ _MAX_SENDING_SHARE = 3 / 4
 _INITIAL_UPLOAD_SHARE = 1 / 4
 """Of the link. Each uploaded byte causes almost three more between the nodes."""
 _MAINTENANCE_INTERVAL = 0.5
+_CONGESTION_LOG_INTERVAL = 10.0
+
+logger = logging.getLogger("volary.storage.gateway")
 
 
 class GatewaySettings(NamedTuple):
@@ -102,6 +106,13 @@ class Gateway:
         if (manifest := self.follower.manifest) and manifest.delta_hash:
             self.cache.prefetch_delta(manifest.delta_hash)
 
+    async def log_congestion(self) -> None:
+        """The slowest node sets the rate of all, and only this names it."""
+        if (pacer := self.submissions.pacer).is_congested:
+            rates = {"admitted_rate": round(pacer.bytes_per_second), "stored_rate": round(pacer.get_throughput())}
+            logger.info("uploads are queued", extra=rates | {"late_counts": dict(self.scatter.late_counts)})
+        self.scatter.late_counts.clear()
+
     async def maintain_resources(self) -> None:
         self.api.uploads.discard_expired()
         link_rate = self.follower.config.link_bytes_per_second
@@ -125,6 +136,7 @@ async def run_gateway(
             run_periodically(gateway.follow_store, FOLLOW_INTERVAL),
             run_periodically(gateway.scatter.probe_nodes, _MAINTENANCE_INTERVAL),
             run_periodically(gateway.maintain_resources, _MAINTENANCE_INTERVAL),
+            run_periodically(gateway.log_congestion, _CONGESTION_LOG_INTERVAL),
             collect_garbage_periodically(),
         )
 

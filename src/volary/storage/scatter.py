@@ -7,7 +7,7 @@ import asyncio
 import logging
 import math
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from typing import TypeAlias
 
@@ -56,6 +56,8 @@ class Scatter:
         """Those of them that have failed, and are not merely slow."""
         self._penalties: dict[str, tuple[float, float]] = {}
         """By node: the duration and the end of its last penalty."""
+        self.late_counts = Counter[str]()
+        """By node: the scatters in which it was late, since the caller cleared it."""
         self._recent_seconds = deque[float](maxlen=_BASE_SAMPLE_COUNT)
 
     def count_working_nodes(self) -> int:
@@ -135,6 +137,7 @@ class Scatter:
                 if not done and late_time < slow_time:
                     late_time = math.inf
                     late_ids = {node_id for node_id, _ in writes.values()} if len(writes) < COPY_COUNT else set()
+                    self.late_counts.update(late_ids)
                 elif not done:
                     slow_time = self._penalize_slow_nodes(writes, first_time)
                 elif slow_time == math.inf and len(writes) <= min(len(stored_masks), COPY_COUNT - 1):

@@ -5,7 +5,6 @@ copies from the holders themselves.
 """
 
 import asyncio
-import functools
 import itertools
 import math
 import time
@@ -250,9 +249,15 @@ class StorageSubmissions:
         """Return once every slice has its copies. Writes to late nodes continue, and still slow the admissions."""
         durable: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
+        def on_durable() -> None:
+            durable.set_result(None)
+            self.pacer.late_bytes += size
+
         async def scatter_bundle() -> None:
-            on_durable = functools.partial(durable.set_result, None)
-            seconds = await self._scatter.store_bundle(bundle, stored_masks, on_durable, self.pacer.is_congested)
+            try:
+                seconds = await self._scatter.store_bundle(bundle, stored_masks, on_durable, self.pacer.is_congested)
+            finally:
+                self.pacer.late_bytes -= size if durable.done() else 0
             self.pacer.record_scatter(seconds, size)
 
         self._scatters.add(task := asyncio.create_task(scatter_bundle()))

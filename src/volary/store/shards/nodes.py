@@ -28,7 +28,7 @@ SLOW_READ_SECONDS = 2.0
 
 _COPY_STALL_SECONDS = 2 * COPY_TIMEOUT_SECONDS + 5
 """The node sends nothing while it waits for another order's source, and then for this one's."""
-_COPY_CONCURRENCY = 4
+_COPY_CONCURRENCY = 8
 """Orders per node, which hide each other's round trips."""
 _READ_PENALTY_SECONDS = 120.0
 _MIN_REMAINING_COPY_COUNT = 2
