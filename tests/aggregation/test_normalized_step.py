@@ -14,6 +14,7 @@ from volary.aggregation.rule8.optimizer import (
     MAX_MEDIAN_AGE,
     MAX_ROW_SHARE,
     Schedule,
+    compute_initial_flattening,
     compute_learning_rate,
 )
 from volary.aggregation.rule8.rule import MAX_UNDISCOUNTED_AGE
@@ -53,6 +54,22 @@ def test_small_singular_values_are_raised_more_in_a_larger_buffer():
     LAYOUT.split(update)["weight"][[0, 1], [0, 1]] = 1, 2**-6
     steps = [compute_first_step([update] * update_count)["weight"] for update_count in (4, 100)]
     assert [64 * step[1, 1] / step[0, 0] for step in steps] == pytest.approx([3, 15], rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("rule_version", "byzantine_count", "expected_factor"), [(8, 60, 1.0), (9, 19, 1.0), (9, 40, 2.0), (9, 70, 2.95)]
+)
+def test_large_buffer_starts_with_more_flattening(rule_version, byzantine_count, expected_factor):
+    update, buffer_size = np.zeros(LAYOUT.size, np.float32), 2 * byzantine_count + 1
+    LAYOUT.split(update)["weight"][[0, 1], [0, 1]] = 1, 2**-9
+    chain = StepChain(LAYOUT, name_trainers(buffer_size), byzantine_count, "unfiltered", rule_version=rule_version)
+    step = LAYOUT.split(chain.commit_updates(dict.fromkeys(range(buffer_size), update)))["weight"]
+    assert 512 * step[1, 1] / step[0, 0] == pytest.approx(expected_factor * 1.5 * buffer_size**0.5, rel=0.1)
+
+
+def test_initial_flattening_ends_after_20_rounds():
+    seal = StepChain(LAYOUT, name_trainers(481), 240).create_input({}).seal
+    assert [compute_initial_flattening(seal, rounds) for rounds in (0, 10, 20, 1e6)] == [3, 2, 1, 1]
 
 
 def test_updates_that_cancel_exactly_give_no_step():

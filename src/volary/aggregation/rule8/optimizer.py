@@ -21,10 +21,17 @@ from volary.aggregation.shard import Shard
 from volary.aggregation.spectrum import flatten_and_measure
 from volary.codec.layout import FloatArray
 from volary.codec.slicing import is_lookup_table
+from volary.protocol.chain import Seal
 
 AMPLIFICATION_PER_ROOT = 1.5
 """Times the square root of the buffer size. The small singular values of a small buffer's mean are mostly noise."""
 MAX_SPECTRAL_AMPLIFICATION = 30.0
+FIRST_RULE_VERSION_WITH_INITIAL_FLATTENING = 9
+MAX_INITIAL_FLATTENING = 3.0
+UPDATES_PER_INITIAL_FLATTENING = 40
+INITIAL_FLATTENING_ROUNDS = 20.0
+"""The amplification of a large buffer starts higher. The first, long steps would otherwise oscillate in the largest
+singular directions, and the filter would penalize honest trainers for that (journal/first-updates.md)."""
 MAX_RESCALING = 64.0
 """Unrelated updates need the square root of their number. More would amplify the rounding errors of a zero mean."""
 MAX_ROW_SHARE = 0.06
@@ -82,6 +89,7 @@ def compute_step(
     limits = {index: row_limits[index] / math.sqrt(min(shape)) for index, shape in tables.items()}
     # Clipping for the expected rescaling leaves the norm to the other rows, without a second exchange of norms.
     _clip_entries(batch.shard, step, limits, 1 / min(math.sqrt(batch.update_count), max_rescaling))
+    amplification *= compute_initial_flattening(inputs.seal, elapsed_rounds)
     absolute_sums, squared_norms = flatten_and_measure(batch.shard, step, inputs.seal.seed, amplification)
     factors = np.minimum(divide_or_zero(mean_norms, np.sqrt(squared_norms)), max_rescaling)
     factors[list(tables)] *= table_factor
@@ -89,6 +97,14 @@ def compute_step(
     _clip_entries(batch.shard, step, limits, table_factor)
     total = sum_in_order(factors * absolute_sums)
     return step, float(divide_or_zero(total * total, sum_in_order(factors * factors * squared_norms)))
+
+
+def compute_initial_flattening(seal: Seal, elapsed_rounds: float) -> float:
+    """Return the factor of the spectral amplification. It falls linearly to 1."""
+    if seal.rule_version < FIRST_RULE_VERSION_WITH_INITIAL_FLATTENING:
+        return 1.0
+    initial_factor = min(max(seal.buffer_size / UPDATES_PER_INITIAL_FLATTENING, 1.0), MAX_INITIAL_FLATTENING)
+    return 1 + (initial_factor - 1) * max(0.0, 1 - elapsed_rounds / INITIAL_FLATTENING_ROUNDS)
 
 
 def compute_schedule(inputs: RuleInput) -> Schedule:
