@@ -212,3 +212,19 @@ def test_work_is_sent_to_a_starving_store_between_calls(cluster):
         trainer.flat += 1
         wait_for_request(cluster, trainer)
         poll_until(lambda: trainer.select_events(OutcomeEvent), timeout=1)
+
+
+def test_initial_interval_waits_for_the_download_of_the_previous_result(cluster, monkeypatch):
+    monkeypatch.setattr("volary.trainer.submit_interval.MIN_INTERVAL_SECONDS", 1e6)
+    monkeypatch.setattr("volary.protocol.submit_rate.INITIAL_INTERVAL_SHARE", 1e-12)
+    monkeypatch.setattr("volary.trainer.submit_interval._compute_link_interval", lambda *_: 0.0)
+    with RecordedTrainer(cluster) as trainer:
+        trainer.synchronize()
+        cluster.is_link_down = True
+        trainer.flat += 1
+        trainer.submit()
+        poll_until(lambda: not trainer.has_pending_update)
+        is_due_before_download = trainer.should_submit()
+        cluster.is_link_down = False
+        assert trainer.wait_for_signal(120)
+        assert not is_due_before_download

@@ -145,3 +145,12 @@ def test_should_submit_is_true_after_the_interval_without_a_request_of_the_store
         trainer.submit()
         assert trainer.wait_for_signal(120)
         assert time.monotonic() - start_time >= 1
+
+
+@pytest.mark.parametrize(
+    ("trainer_count", "min_seconds", "expected_seconds"), [(10, None, 5), (1200, None, 6), (10, 1, 1)]
+)
+def test_update_before_the_previous_result_has_the_sustained_interval(trainer_count, min_seconds, expected_seconds):
+    timer = start_timer(trainer_count, 24_000, min_seconds)
+    timer.record_head(0, 0.0, has_result=False)
+    assert timer.get_due_time(0.1) == pytest.approx(expected_seconds)

@@ -40,9 +40,14 @@ class SubmitTimer:
         self._rng, self._store_share = random.Random(first_share), 1.0
         self._previous_upload_seconds = math.inf
 
-    def record_head(self, version: int, store_seconds: float) -> None:
-        """`store_seconds` is the interval that a replica asks for. It is unsigned, so it has a limit."""
-        self._version, self._store_seconds = version, min(store_seconds, DESIGN_INTERVAL_SECONDS)
+    def record_head(self, version: int, store_seconds: float, has_result: bool = True) -> None:
+        """`store_seconds` is the interval that a replica asks for. It is unsigned, so it has a limit.
+
+        The first versions' shorter interval needs `has_result`: the version with the previous update is downloaded.
+        An earlier update cannot respond to it, and the filter would penalize that (journal/first-updates.md).
+        """
+        self._version = version if has_result else math.inf
+        self._store_seconds = min(store_seconds, DESIGN_INTERVAL_SECONDS)
 
     def record_start(self, now: float, trainer_count: int, payload_size: int) -> None:
         """The first work begins. `payload_size` is that of a full update."""

@@ -65,8 +65,16 @@ class Connection:
         size_share = REDUCED_SHARE if self.timer.is_update_reduced(self.store.clock.now, self.transfer_seconds) else 1
         self.store.receive_update(BufferedUpdate(entry, payload, rebased_version), size_share * self.transfer_seconds)
         self.timer.record_update(self.store.clock.now, self.store.trainer_count, len(payload), self.transfer_seconds)
+        self.timer.record_head(self.status.head_version, 0.0, has_result=False)
         self.schedule_update()
         return entry.update_id
+
+    def record_download(self, version: int) -> None:
+        outcome, due_time = self.status.last_outcome, self.timer.get_due_time(self.transfer_seconds)
+        if outcome is not None and outcome.version == version and not self.has_pending_update:
+            self.timer.record_head(version, 0.0)
+            if self.timer.get_due_time(self.transfer_seconds) < due_time:
+                self.schedule_update()
 
     def schedule_update(self) -> None:
         def set_due(sequence: int) -> None:
@@ -75,7 +83,8 @@ class Connection:
                 self.condition.notify_change()
 
         self.status, clock = self.status._replace(is_update_due=False), self.store.clock
-        clock.call_later(self.timer.get_due_time(self.transfer_seconds) - clock.now, partial(set_due, self.sequence))
+        delay = max(0.0, self.timer.get_due_time(self.transfer_seconds) - clock.now)
+        clock.call_later(delay, partial(set_due, self.sequence))
 
 
 class SimulatedStore:
@@ -167,7 +176,6 @@ class SimulatedStore:
             self.clock.call_later(transfer_seconds, partial(self._deliver_delta, link, position, delta, lookahead))
         for connection in self._connections.values():
             connection.status = connection.status._replace(head_version=position.version)
-            connection.timer.record_head(position.version, 0.0)
             connection.condition.notify_change()
 
     def _deliver_delta(
@@ -178,4 +186,5 @@ class SimulatedStore:
             connection.model.position, connection.model.lookahead = position, lookahead
             if connection.model.recent_deltas is not None:
                 connection.model.recent_deltas.append(delta)
+            connection.record_download(position.version)
             connection.condition.notify_change()
