@@ -16,7 +16,9 @@ An outage of 60 s leaves about 5,000 retained payloads to fetch. A batch began w
 On a saturated machine they take longer, so each of four peers delivered less than one payload a second, for over 20 minutes. Before that, the replica fetched up to 1,000 pending payloads singly, 16 at a time.
 
 **Fix.** A batch is sized for a request of 6 s, without the fsync, and grows by at most four times. With 1.5 s per request, it reaches 1,024 blobs after five requests. A slow link gets batches that end well within the deadline of 20 s.
-A starting replica fetches the pending payloads in batches too, for at most 10 s.
+A starting replica fetches the pending payloads in batches too, for at most 10 s. Other work runs after each 2 ms of a batch's verification.
+
+**Result.** In two runs of `standin.toml`, the replica was `ready` 31 and 16 s after its restart. The first had 163 updates a second. Two runs do not exclude a failure that showed in one of three.
 
 **Tests.** `test_replica_becomes_ready_while_only_new_payloads_are_in_transit` in `tests/store/test_replica_loss.py`;
 `test_batches_grow_despite_latency_and_stay_within_the_deadline` and `test_a_starting_replica_fetches_pending_payloads_in_batches` in `tests/store/test_blob_fetching.py`.
