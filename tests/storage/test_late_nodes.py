@@ -69,7 +69,7 @@ def test_punctual_nodes_get_only_their_usual_slices(gateway):
 @pytest.mark.parametrize("late_ids", [NODE_IDS[:1], NODE_IDS[1:2], *itertools.combinations(NODE_IDS[:3], 2)])
 def test_late_nodes_delay_no_acknowledgement_but_get_their_slices_and_slow_the_pacer(gateway, late_ids):
     gateway.answers = dict.fromkeys(late_ids, (2.2, True))
-    assert gateway.store_bundle() == (0.5, 2.0)
+    assert gateway.store_bundle() == (0.65, 2.0)
     assert all(gateway.written_masks[node_id] == USUAL_MASKS[node_id] for node_id in late_ids)
     assert gateway.scatter.count_working_nodes() == 6
 
@@ -77,7 +77,7 @@ def test_late_nodes_delay_no_acknowledgement_but_get_their_slices_and_slow_the_p
 @pytest.mark.parametrize("is_congested", [False, True])
 def test_nodes_that_fail_do_not_slow_the_pacer_and_are_replaced(gateway, is_congested):
     gateway.answers = dict.fromkeys(NODE_IDS[1:3], (2.0, False))
-    assert gateway.store_bundle() == (0.5, 0.3)
+    assert gateway.store_bundle() == (0.65, 0.45)
     assert gateway.store_bundle(is_congested) == (0.2, 0.2)
     replaced_mask = USUAL_MASKS[NODE_IDS[1]] | USUAL_MASKS[NODE_IDS[2]]
     assert (gateway.written_masks[NODE_IDS[0]] & replaced_mask == replaced_mask) == is_congested
@@ -85,7 +85,7 @@ def test_nodes_that_fail_do_not_slow_the_pacer_and_are_replaced(gateway, is_cong
 
 def test_a_node_that_never_answers_is_left_out_after_5_seconds(gateway):
     gateway.answers = {NODE_IDS[1]: (3600, True)}
-    assert gateway.store_bundle() == (0.5, 4.8)
+    assert gateway.store_bundle() == (0.65, 4.8)
     assert gateway.scatter.count_working_nodes() == 5
 
 

@@ -23,7 +23,7 @@ from volary.store.shards.calls import StorageCalls
 _Writes: TypeAlias = dict[asyncio.Future[bool], tuple[str, int]]
 """Each with its node and its slices."""
 
-MIN_LATE_SECONDS = 0.1
+MIN_LATE_SECONDS = 0.25
 _LATE_FACTOR = 1.5
 """A node is late if it takes this many times as long as all but two, and MIN_LATE_SECONDS over the best scatter."""
 MIN_SLOW_SECONDS = 5.0
