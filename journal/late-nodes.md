@@ -9,7 +9,7 @@ So a copy on its own disk uses no link. It is as durable as any other: three dif
 
 | Change | Effect |
 |---|---|
-| When all but two nodes have answered, and the rest take 1.5 times as long, their slices are also written locally | A failure delays an upload by about 0.2 s instead of 2 s, so no backlog forms. Only a slice that the local node holds already, or that would keep one usual holder, is sent again |
+| When all but two nodes have answered, and the rest take 1.5 times as long, their slices are also written locally | A failure delays an upload by about 0.3 s instead of 2 s, so no backlog forms. Only a slice that the local node holds already, or that would keep one usual holder, is sent again |
 | The late write continues, and its delay still slows the pacer. That of a failed write does not | The step keeps its three holders, and a queue at the slowest node stays bounded |
 | While uploads queue, the copies of failed nodes stay local too | The nodes receive 3.47 instead of 3.75 bytes per uploaded byte with 12 of 14 up, which is 8% more capacity. The step then has two workers for those slices |
 | The head lists up to two unreachable nodes, and clients ask those last | A seventh of the trainers used a failed node, and each found that out at its next upload, up to 20 s or more later |
@@ -37,14 +37,23 @@ So the median halves around the failure, and the p99 falls sooner. The step with
 Under overload, local replacement alone cut the received bytes per update by 5% in one pair of runs, and the rate rose from 10.4 to 10.7 a second, which is within the noise.
 
 ### Separate machines
-One run of the full form merged **182 updates/s**, so the target of 250 is missed. The median acknowledgement was 3 to 4.5 s already before the failure, with 11,672 refusals of the pacers.
+The first run of the full form merged 182 updates/s. The median acknowledgement was 3 to 4.5 s already before the failure, with 11,672 refusals of the pacers.
 One node computed over twice as slowly as the others, and all gateways replaced it 16 s after the failure. The two steps after the failure took 17 and 15 s, of which 8 to 9 s were copies into that node.
 That commit also limited how much a gateway read in each iteration of its loop, so the run does not show which of the two held back the uploads.
 
-It led to three changes, which no run on separate machines has measured:
+It led to three changes, which were measured only together, and with fixes to that limit and to the step's copies:
 - Bytes that wait for a late node stop the admissions at 2.5 s of the rate. Local copies had released them from the pacer's window, so the slowest node's queue could grow until it was replaced.
 - A node has 8 copy orders in progress instead of 4. A required copy had moved 12 MB/s, in waves of 1.5 s.
 - A gateway logs which nodes were late while its uploads queue.
+
+| One run each | Merged/s | Longest commit gap | Acknowledgement p99 |
+|---|---|---|---|
+| Release 0.8.0 | 203 | 21 s | 8.8 s |
+| With all changes, and this release's faster step | **248** | 13.9 s | 6.9 s |
+
+The median acknowledgement rose from 1.7 s to 3.8 s, and was normal **only after 50 s**, against a target of 15 s. The twelve nodes stored 200 to 240 updates/s for 20 s, and 250 or more afterwards.
+The required copies took 4.1 s. One node was late far more often than any other, in up to 139 of a gateway's 180 scatters in 10 s.
+All figures here have a minimum of 0.1 s before a node is late, which [is now 0.25 s](upload-path.md#changes).
 
 ## What did not help
 | Attempt | Result |
