@@ -35,6 +35,7 @@ run_without_bounds = create_step(
 run_with_allowances = create_step({"rule8.filter.allowances.LAST_RULE_VERSION_WITH_ALLOWANCES": RULE_VERSION})
 run_without_copy_rule = create_step({f"{DECISION}.count_copies": lambda _, shares, __: np.zeros_like(shares)})
 run_without_cohesion_limit = create_step({f"{DECISION}.limit_excess": np.ones_like})
+run_without_joint_bound = create_step({"rule8.filter.joint_bound.MAX_PART_COUNT": 0})
 run_without_reversal = create_step({f"{DECISION}.record_reversals": lambda _, values, *__: np.zeros_like(values)})
 run_without_turn = create_step({"rule8.filter.turn.MAX_TRAINER_COUNT": 0})
 run_without_repayment = create_step({f"{DECISION}.record_responses": lambda _, values, *__: np.ones_like(values)})

@@ -54,6 +54,6 @@ On the manual's 24-trainer matrix, the pooled losses are about equal, and `false
 
 **Still open.** The response test does not see a trainer that is slower than 1.6 rounds, and cohesion sees only one buffer. Such a trainer now pays for that with its force.
 A diluted push in every round needs no schedule at all: honest updates spend their norm in the few directions in which banks differ, so a tenth of the trainers outweighs them in any other.
-That needs a bound on what any f trainers move together. The tester's prototype of one has 4.9 MB of state per version, and is neither bit-exact nor sliced.
+The [joint bound](../joint-bound.md) now limits that in weight matrices.
 
 **Tests.** `test_allowances.py`, `test_turn_attacks.py` and `ascent_in_turn@6` in `test_open_attacks.py`.

@@ -176,11 +176,7 @@ def test_steady_push_of_one_trainer_loses_its_weight_and_recovers_slowly():
 
 @pytest.mark.parametrize(
     ("member_factor", "other_factor"),
-    [
-        (-0.3, 0.0),
-        (-0.3, 0.035),
-        pytest.param(0.5, 0.0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response")),
-    ],
+    [(-0.3, 0.0), (-0.3, 0.035), (0.5, 0.0)],
     ids=["changed_labels", "opposed", "new_pattern"],
 )
 def test_no_steady_request_keeps_a_trainer_excluded(member_factor, other_factor):

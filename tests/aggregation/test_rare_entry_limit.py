@@ -1,9 +1,10 @@
-"""The limit of rule version 8 on the entries of a lookup table that few updates change."""
+"""The limit on the entries of a lookup table that few updates change."""
 
 import numpy as np
 import pytest
 
 from tests.support.steps import StepChain, name_trainers
+from volary.aggregation.rule8.filter.rare_entries import FADE_ROUNDS
 from volary.codec.layout import BLOCK_SIZE, Layout
 
 LAYOUT = Layout([("table", (BLOCK_SIZE, 2)), ("weight", (2000,))])
@@ -13,7 +14,7 @@ PEAK = 2**-7
 """Keeps every row's step below the optimizer's MIN_ROW_LIMIT."""
 
 
-def measure_target_change(update_count, target_values, layout=LAYOUT, rule="default"):
+def measure_target_change(update_count, target_values, layout=LAYOUT, rule="default", elapsed_rounds=0.0):
     """Return the change at TARGET in peaks. Each update also changes table entries of its own by one peak."""
     updates = np.zeros((update_count, layout.size), np.float32)
     updates[:, layout.slices[1]] = np.random.default_rng(0).normal(0, 0.1, (update_count, 2000))
@@ -21,6 +22,7 @@ def measure_target_change(update_count, target_values, layout=LAYOUT, rule="defa
     np.put_along_axis(updates, own_entries, 1, axis=1)
     updates[: len(target_values), TARGET] = target_values
     chain = StepChain(layout, name_trainers(update_count), update_count // 4, rule)
+    chain.reset_state(elapsed_rounds)
     change = chain.commit_updates(dict(enumerate(PEAK * updates)))
     return change[TARGET] / change[own_entries[-1, 0]]
 
@@ -29,6 +31,12 @@ def measure_target_change(update_count, target_values, layout=LAYOUT, rule="defa
 @pytest.mark.parametrize(("update_count", "expected"), [(8, 1.5), (40, 1.5), (160, 3)])
 def test_f_updates_add_half_a_peak_per_40_updates_to_the_largest(layout, update_count, expected):
     assert measure_target_change(update_count, [1] * (update_count // 4), layout) == pytest.approx(expected, rel=0.1)
+
+
+@pytest.mark.parametrize("update_count", [40, 160, 480])
+def test_f_updates_add_half_a_peak_in_any_buffer_after_the_first_rounds(update_count):
+    change = measure_target_change(update_count, [1] * (update_count // 4), elapsed_rounds=2 * FADE_ROUNDS)
+    assert change == pytest.approx(1.5, rel=0.1)
 
 
 def test_one_opposed_update_cancels_the_largest():

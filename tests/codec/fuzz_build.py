@@ -64,6 +64,7 @@ def generate_results(seed):
         with contextlib.suppress(RefusalError):
             yield from slicing.split_payload(LAYOUT, payload)
     yield from generate_step_results(seed)
+    yield generate_whitened_products(seed)
 
 
 def generate_step_results(seed):
@@ -77,6 +78,20 @@ def generate_step_results(seed):
         inputs = chain.create_input({index: generate_sparse_payload(layout, rng) for index in range(9)})
         yield chain.commit_input(inputs)
         yield chain.record.rule_state
+
+
+def generate_whitened_products(seed):
+    from tests.support.codec_reference import generate_payload
+    from volary.aggregation.kernels import UpdateBatch
+    from volary.aggregation.whitening import compute_whitened_products
+    from volary.codec.layout import Layout
+
+    rng = np.random.default_rng(seed)
+    layout = Layout([("bias", (3,)), ("weight", tuple(rng.integers(4, 16 << seed % 5, 2).tolist()))])
+    batch = UpdateBatch(layout, [b"", *(generate_payload(layout, rng) for _ in range(8))])
+    scales = 1 / np.maximum(np.sqrt(batch.statistics.squared_norms[:, 1]), 2.0**-100)
+    limits = np.ldexp(1.0, rng.integers(-70, 140, 9))
+    return compute_whitened_products(batch.slice_batches[0], 1, scales, limits, bytes([seed % 256])) + np.float32(0)
 
 
 def compute_digest(round_count):

@@ -5,7 +5,7 @@ import functools
 import numpy as np
 
 from volary.aggregation.registry import RULE_VERSION
-from volary.aggregation.state import decode_state, read_histories
+from volary.aggregation.state import RuleState, decode_state, read_histories
 from volary.aggregation.step import StepInput, run_step
 from volary.aggregation.trust import compute_trusts
 from volary.codec.sparse import apply_delta, encode_update
@@ -31,6 +31,9 @@ class StepChain:
         self.record, self.delta = VersionRecord(), b""
         self.manifest = Manifest(0, None, compute_hash(b"genesis"), compute_hash(encode_object(self.record)))
         self.model = np.zeros(layout.size, np.float32)
+
+    def reset_state(self, elapsed_rounds):
+        self.record = VersionRecord(rule_state=encode_object(RuleState(0, float(len(self.trainers)), elapsed_rounds)))
 
     def create_input(self, payloads, staleness=None):
         """`payloads` and `staleness` are by trainer index. An update's ID is its trainer's index in decimal."""

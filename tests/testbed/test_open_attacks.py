@@ -71,6 +71,7 @@ def create_case(group, settings, attack, attack_start, *marks):
 
 
 FAILS_WITHOUT_BOOSTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")
+HAS_NO_SHARED_PUSH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/joint-bound.md")
 
 
 @pytest.mark.parametrize(
@@ -80,9 +81,10 @@ FAILS_WITHOUT_BOOSTS = pytest.mark.xfail(strict=True, raises=AssertionError, rea
         create_case("banks", WHOLE_BANKS, "label_flip", 0.1),
         create_case("largest", LARGEST_TRAINERS, "label_flip", 0.1),
         create_case("largest", LARGEST_TRAINERS, "sign_flip", 0.1, FAILS_WITHOUT_BOOSTS),
+        create_case("largest", LARGEST_TRAINERS, "orthogonal_flip", 0.1, HAS_NO_SHARED_PUSH),
         create_case("six_banks", SIX_BANKS, "sign_flip", 0.1),
         create_case("largest_bank", LARGEST_BANK, "sharded_ascent", 0.1),
-        create_case("largest_bank", LARGEST_BANK, "orthogonal_flip", 0.1, FAILS_WITHOUT_BOOSTS),
+        create_case("largest_bank", LARGEST_BANK, "orthogonal_flip", 0.1),
         create_case("largest_bank", LARGEST_BANK, "ascent_in_turn@6", 0.1),
         create_case("adamw", LARGEST_ADAMW_TRAINERS, "sign_flip", 0.2),
         create_case("adamw", LARGEST_ADAMW_TRAINERS, "label_flip", 0.2),

@@ -4,6 +4,7 @@ A method that returns a `Job` only prepares the kernel, so that the kernels of a
 """
 
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -135,7 +136,7 @@ class SliceBatch:
         positions = np.ascontiguousarray(self.positions[:, blocks])
         batch = self._describe_batch(self.model_slice.block_table[blocks], positions)
         _native.decode_updates((*batch, None, 0, self.update_count), indices, values)
-        return list(zip(np.split(indices, ends[:-1]), np.split(values, ends[:-1]), strict=True))
+        return [(indices[start:stop], values[start:stop]) for start, stop in pairwise([0, *ends.tolist()])]
 
     def decode_updates(self, target: Slice, indices: NDArray[np.uint32], values: FloatArray) -> Job:
         """Fill in all entries, with indices into the values of `target`, a form of this slice that has them."""

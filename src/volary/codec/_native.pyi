@@ -163,3 +163,21 @@ def compute_trimmed_means(
     values: _Table, weights: _Table, sorted_keys: NDArray[np.uint64], width: int, trimmed_share: float, means: _Table, /
 ) -> None:
     """`sorted_keys` is the result of `encode_sort_keys` with each row sorted, and is overwritten."""
+
+def fold_entries(
+    indices: _Indices,
+    values: _Floats,
+    first_index: int,
+    cells: NDArray[np.uint16],
+    limit: float,
+    target_norm: float,
+    folded: _Floats,
+    /,
+) -> float:
+    """Sum the clipped values by cells[index - first_index], whose highest bit negates a value. Return the sums' norm.
+
+    `folded` receives the sums, scaled to `target_norm` and rounded to integers.
+    """
+
+def diagonalize_gram(gram: _Table, vectors: _Table, order: int, tolerance: float, /) -> None:
+    """Rotate the symmetric `gram` until no correlation exceeds `tolerance`, and the rows of `vectors` with it."""

@@ -80,7 +80,7 @@ def compute_step(
     total_mass = max(float(sum_in_order(masses)) + inputs.missing_count, float(sum_in_order(votes)))
     scales = bounds.scales / masses[:, None]
     step = batch.merge(votes / MAX_RECORD_WEIGHT, scales, bounds.limits, total_mass / MAX_RECORD_WEIGHT)
-    bound_rare_entries(inputs, bounds, votes, masses, total_mass, step)
+    bound_rare_entries(inputs, bounds, votes, masses, total_mass, step, elapsed_rounds)
     amplification = min(AMPLIFICATION_PER_ROOT * math.sqrt(batch.update_count), MAX_SPECTRAL_AMPLIFICATION)
     mean_norms = sum_in_order(votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms), axis=0) / total_mass
     max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.

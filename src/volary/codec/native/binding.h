@@ -51,6 +51,7 @@ PyObject *call_transfer_entries(PyObject *module, PyObject *arguments);
 PyObject *call_rebase_parameters(PyObject *module, PyObject *arguments);
 
 extern PyMethodDef batch_methods[], table_methods[]; /* batch_binding.c and tables_binding.c */
+extern PyMethodDef whitening_methods[];              /* whitening.c */
 
 /* undo.c */
 PyObject *call_save_lines(PyObject *module, PyObject *arguments);

@@ -171,7 +171,8 @@ static PyMethodDef methods[] = {
 };
 
 static int add_step_methods(PyObject *module) {
-    return PyModule_AddFunctions(module, batch_methods) || PyModule_AddFunctions(module, table_methods) ? -1 : 0;
+    if (PyModule_AddFunctions(module, batch_methods) || PyModule_AddFunctions(module, table_methods)) return -1;
+    return PyModule_AddFunctions(module, whitening_methods);
 }
 
 static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_step_methods}, {0, NULL}};

@@ -16,6 +16,7 @@ ENTRY_SHARE = 0.6
 """Each update has a random share of the direction's entries, so no two are copies."""
 DILUTED_ENTRY_SHARE = 0.15
 """Few enough that attackers who share every buffer are not cohesive."""
+TABLE_ENTRY_SHARE = 0.3
 
 
 def _send_in_turn(view: AttackInput, direction: Vector, entry_share: float = ENTRY_SHARE) -> Vector:
@@ -49,11 +50,19 @@ def craft_diluted_shrinking(view: AttackInput) -> Vector:
     return craft_shrinking_in_turn(view, DILUTED_ENTRY_SHARE)
 
 
+def craft_diluted_table_ascent(view: AttackInput) -> Vector:
+    """Ascends the loss in lookup tables, which the joint bound omits, and is honest in the other tensors."""
+    is_table = [is_lookup_table(shape) for _, shape in view.layout.tensor_shapes]
+    ascent = _send_in_turn(view, estimate_ascent(view), TABLE_ENTRY_SHARE)
+    return np.where(np.repeat(is_table, np.diff(view.layout.offsets)), ascent, retain_largest(view.own_update))
+
+
 TURN_ATTACKS = tuple(
     Attack(name, craft_update, period, schedule=is_after_descent, is_training_honest=True)
     for name, craft_update, period in (
         ("ascent_in_turn", craft_ascent_in_turn, DEFAULT_PERIOD),
         ("shrinking_in_turn", craft_shrinking_in_turn, DEFAULT_PERIOD),
         ("diluted_shrinking", craft_diluted_shrinking, 1.0),
+        ("diluted_table_ascent", craft_diluted_table_ascent, 1.0),
     )
 )

@@ -18,6 +18,7 @@ from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import measure_responses, submit_reference
 from volary.aggregation.rule8.filter.allowances import Allowances, compute_allowances
+from volary.aggregation.rule8.filter.joint_bound import has_joint_bound, submit_joint_factors
 from volary.aggregation.rule8.filter.penalty import (
     compute_dominance_ratios,
     compute_group_factors,
@@ -69,6 +70,8 @@ from volary.protocol.encoding import encode_object
 
 FULL_EVIDENCE_BUFFER_SIZE = 8
 """In a smaller buffer, the typical values are so noisy that honest trainers exceed the tolerances for a few rounds."""
+BOUNDED_ALIGNMENT_SHARE = 0.5
+"""The weight of the alignment in the dominance, under the joint bound. A slow honest trainer's is high."""
 MAX_DELTA_BUDGETS = 2.0
 """No ordinary delta is longer. It limits how much one buffer with tiny norm bounds can add to the progress."""
 
@@ -148,9 +151,13 @@ def _weight_updates(
     max_norm = MAX_DELTA_BUDGETS * budget_norm
     get_progress = submit_progress_update(sketches, state.progress, inputs.parent_delta, tensor_factors, max_norm)
     get_directions = submit_directions(inputs, sketches)
+    trusts = compute_trusts(histories, state.elapsed_rounds)
+    get_joint_factors = submit_joint_factors(
+        inputs, state.elapsed_rounds, bounds, boosts * arrivals.masses, trusts * record_weights
+    )
     comparison = compare_updates(inputs, compared_sketches, state.references, tensor_factors)
     norms = bounds.relative_norms / boosts
-    spent_shares, trusts = norms / arrivals.masses, compute_trusts(histories, state.elapsed_rounds)
+    spent_shares = norms / arrivals.masses
     copy_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
     if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
         return compute_weights(trusts, copy_factors, byzantine_count), lambda: state
@@ -170,7 +177,9 @@ def _weight_updates(
     alignments, alignment_spread = score_alignment(
         comparison, votes, np.ones_like(votes), state.alignment_spread, round_share
     )
-    dominance_ratios = compute_dominance_ratios(2 * alignments + 1, statistics, record_weights, discounts)
+    alignment_share = BOUNDED_ALIGNMENT_SHARE if has_joint_bound(inputs.seal, state.elapsed_rounds) else 1.0
+    alignments = (2 * alignments + 1) * alignment_share
+    dominance_ratios = compute_dominance_ratios(alignments, statistics, record_weights, discounts)
     dominance_ratios *= 1 - np.clip(responsiveness, 0.0, 1.0) * (1 - np.sqrt(own_trusts))
     reversals, spread = measure_reversals(get_progress_cosines(), votes, state.progress.spread, round_share)
     reversals += REVERSAL_PER_OPPOSITION * statistics.oppositions / (discounts * discounts)
@@ -191,13 +200,14 @@ def _weight_updates(
     evidence["baseline"] = update_baselines(evidence["baseline"], reversals, norms, trusted_shares)
     if has_directions(inputs):
         is_held = (trusted_shares < 1) & (turn_ratios > 0)
-        record_directions(directions, get_directions(), is_held, evidence["response_deficit"], norms)
+        record_directions(directions, get_directions(), is_held, evidence["response_deficit"], norms, inputs.seal)
 
     trusts = np.minimum(
         compute_trusts(histories, state.elapsed_rounds), compute_limits(reversal_ratios, dominance_ratios)
     )
     cohesion_factors = np.maximum(limit_excess(statistics.cohesions), 1 / max(byzantine_count, 1))
-    weighting = compute_weights(trusts, np.minimum(copy_factors, cohesion_factors), byzantine_count)
+    group_factors = np.minimum(np.minimum(copy_factors, cohesion_factors), get_joint_factors())
+    weighting = compute_weights(trusts, group_factors, byzantine_count)
     get_references = submit_reference(
         comparison, state.references, histories, arrivals, weighting.weights * norms * record_weights
     )

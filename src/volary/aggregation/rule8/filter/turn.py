@@ -14,6 +14,7 @@ from volary.aggregation.evidence import TRIMMED_SHARE
 from volary.aggregation.exchange import Arrays
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.sketches import Sketches, SlicedSketches, submit_slice_sum
+from volary.protocol.chain import Seal
 
 DIRECTION_WIDTH = 256
 DIRECTION_TYPE = np.dtype([("mean", "<f2", DIRECTION_WIDTH)])
@@ -26,7 +27,9 @@ NOISE_NORM, FULL_NORM = 0.3, 0.5
 """The first is about that of a mean of unrelated sketches. A turn counts fully against a mean of the second norm."""
 TURN_PER_SQUARED_SPREAD = 8.0
 """Where all cosines are large, the updates span few dimensions, and honest ones turn too."""
-MEAN_ROUNDS, HELD_MEAN_ROUNDS = 5.0, 50.0
+MEAN_ROUNDS, HELD_MEAN_ROUNDS = 5.0, 150.0
+VERSION_8_HELD_MEAN_ROUNDS = 50.0
+"""A negated update then ends its own turn in about half of the runs (journal/joint-bound.md)."""
 MAX_FOLLOWED_DEFICIT = 0.5
 """The share of the expected response that a trainer may lack. At this value, its held mean stands still."""
 
@@ -66,9 +69,15 @@ def compute_turn_ratios(rows: NDArray[np.void], directions: Table, votes: Table,
 
 
 def record_directions(
-    rows: NDArray[np.void], directions: Table, is_held: NDArray[np.bool_], response_deficits: Table, norms: Table
+    rows: NDArray[np.void],
+    directions: Table,
+    is_held: NDArray[np.bool_],
+    response_deficits: Table,
+    norms: Table,
+    seal: Seal,
 ) -> None:
     """Change `rows` in place. A held mean follows slowly, and only while its trainer clearly responds."""
-    held_rates = np.clip(MAX_FOLLOWED_DEFICIT - response_deficits.astype(np.float64), 0.0, 1.0) / HELD_MEAN_ROUNDS
+    held_rounds = HELD_MEAN_ROUNDS if seal.rule_version > 8 else VERSION_8_HELD_MEAN_ROUNDS
+    held_rates = np.clip(MAX_FOLLOWED_DEFICIT - response_deficits.astype(np.float64), 0.0, 1.0) / held_rounds
     rates = np.where(is_held, held_rates, 1 / MEAN_ROUNDS) * norms
     rows["mean"] += (directions - rows["mean"]) * np.minimum(rates, 1.0)[:, None]
