@@ -90,6 +90,19 @@ def test_arrival_rate_factor_scales_the_work_after_the_first_quarter():
     assert slow / normal == pytest.approx(0.25 + 0.75 * 0.5, abs=0.1)
 
 
+@pytest.mark.parametrize("step_seconds", [0.2, 2.0])
+def test_default_interval_starts_short_but_follows_the_previous_result(step_seconds):
+    fields = {"slow_bank_share": 0.0, "fast_transfer_seconds": 0.05, "duration_seconds": 60.0}
+    settings, steps = record_steps(min_submit_interval_seconds=None, step_seconds=step_seconds, **fields)
+    merged_versions = {}
+    for step in steps:
+        for entry in step.entries:
+            assert step.rebased_versions[entry.update_id] >= merged_versions.get(entry.trainer, 0)
+            merged_versions[entry.trainer] = step.seal.version
+    interval_seconds = 60 * len(settings.get_trainer_ids()) / sum(len(step.entries) for step in steps)
+    assert 2 <= interval_seconds < 3
+
+
 def test_burst_puts_all_attackers_into_one_buffer_per_period():
     settings, steps = record_steps(attacker_share=0.25, placement=Placement.BURSTS, burst_period_seconds=100.0)
     burst_times = []
