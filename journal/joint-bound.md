@@ -34,7 +34,19 @@ largest energy is the largest honest one. That run's seed, 4200, is therefore no
 
 ## Results
 
-RESULTS
+These runs last 240 to 300 s on streams, with random attackers in every buffer. The third figure is the worst bank without attackers. The first form has 48 buckets, the prototype's energy and a start at round 0.
+
+| Trainers, seed | Attack | Without the bound | First form | Final |
+|---|---|---|---|---|
+| 1,200, 4300 (fresh) | `diluted_shrinking` | 6.2; 5.3; 17.5 | | 1.9; 1.5; 8.8 |
+| 120, 4301 (fresh) | `diluted_shrinking` | 3.1; 2.8; 7.9 | | 0.2; 0.1; 2.9 |
+| 1,200, 4200 | `diluted_shrinking` | 6.3; 5.3; 28.9 | 4.7; 3.8; 16.0 | |
+| 1,200, 4200 | `shrinking_in_turn` | | 0.1; 0.1; 4.9 | |
+| 1,200, 4200 | `ascent_in_turn` | | 1.3; 0.4; 7.7 | |
+| 1,200, 4200 | `diluted_table_ascent` | | 1.6; 0.6; 9.0 | |
+
+In the first row the attackers keep 49% of their weight, so a push that is tuned to the limit costs more. Without attackers, honest trainers keep 96% there. On seed 4200, the final size and energy changed the honest run by 0.1 points, and its worst bank by 6.2.
+No run used real processes with these attacks, `issuers` with attackers, or a PyTorch model under the bound.
 
 The tuning runs used a floating-point prototype with 48 or 64 buckets. The attackers submit once per round:
 
@@ -107,7 +119,9 @@ Copies and cohesion are the only limits for tables and small buffers, and were n
 
 ## Cost
 
-Two loads per update and part join the exchange of the cosines: 8 KB at K = 480. The record does not grow. COST
+Two loads per update and part join the exchange of the cosines: 8 KB at K = 480. The record does not grow. With 422 updates of 100,000 parameters, two matrices took 27 ms of CPU at 48 buckets. At 64 they took 76 to 143 ms, on a machine on which the unchanged kernels ran
+three times as slowly. Parts run in parallel. A whole step of 480 updates at 50M parameters took 1.2 to 5.4 s there, and the bound's share was within the noise. With the constant remainder, every block of a table is decoded again:
+uniform updates of 1 MB took 3.0 to 4.3 s instead of 2.3 to 3.2, and trained ones no longer.
 The products are exact in float32, since every operand is an integer matrix with a norm below 2^12. Only the hashing and the eigenvectors (Jacobi) are native. The time and memory of the products grow with the square of K.
 
 ## Not solved
