@@ -33,6 +33,7 @@ At 400/s it took 0.72 s without the last row and 0.24 s with it, at 35% of the l
 - **5 ms of members' work per iteration, instead of 20.** A save or a commit takes about 40 iterations. With three replicas at 220/s, the median acknowledgement took 0.11 and 0.35 s instead of 0.55 and 0.41 s,
   and seal to commit 0.23 and 0.49 s instead of 0.64 and 0.57 s. Saturated, they merged 213 and 330/s against 260 and 269. Two pairs on that machine are weak evidence.
   The budget at first also counted a read's link time, which would throttle large uploads on a busy loop. It now counts only CPU time.
+  **Undone:** on `standin.toml`, two pairs gave an acknowledgement p99 of 3.6 and 4.1 s with 5 ms, and of 2.3 and 2.2 s with 20 ms, since the start's uploads waited longer. The time to the target was equal.
 - Not measured by themselves: a copied holdout report is verified once instead of up to four times, and a log record omits its caller.
 
 ## Uploads to the replicas

@@ -42,8 +42,6 @@ UNADMITTED_TIMEOUT = 2.0
 
 _QUANTUM_SECONDS = 0.005
 """Enough for a handshake or a submit."""
-_MEMBER_QUANTA_PER_ITERATION = 1
-"""A save or a commit takes about 40 iterations of the event loop, and waits this long in each."""
 _ANONYMOUS_CPU_SHARE = 0.1
 _MEMBER_HANDSHAKE_CPU_SHARE = 0.5
 _HANDSHAKE_THREAD_COUNT = 2
@@ -80,7 +78,7 @@ class Connections:
         context.sslobject_class = InterceptedSslObject
         self.handshake_executor = ThreadPoolExecutor(_HANDSHAKE_THREAD_COUNT, "handshake")
         self.upload_bytes_per_second = upload_bytes_per_second
-        self.member_queue = FairQueue(1.0, _QUANTUM_SECONDS, iteration_quanta=_MEMBER_QUANTA_PER_ITERATION)
+        self.member_queue = FairQueue(1.0, _QUANTUM_SECONDS)
         self.anonymous_queue = FairQueue(
             _ANONYMOUS_CPU_SHARE, _QUANTUM_SECONDS, _HANDSHAKE_BURST_SECONDS, _HANDSHAKES_PER_ITERATION
         )

@@ -48,6 +48,8 @@ class _Follower:
     poll_time: float = -math.inf
     """When the last poll that has been answered or has failed began."""
     answer_time: float = -math.inf
+    entry_count: int = 0
+    """Of the current poll's answers, whether or not it then fails."""
 
 
 class Inventories:
@@ -156,23 +158,22 @@ class Inventories:
 
     async def _follow_node(self, node_id: str, follower: _Follower) -> None:
         while True:
-            start_time, interval = time.monotonic(), _MIN_POLL_SECONDS
+            start_time, interval, follower.entry_count = time.monotonic(), _MIN_POLL_SECONDS, 0
             try:
-                interval = max(interval, _SECONDS_PER_ENTRY * await self._poll_node(node_id, follower))
+                await self._poll_node(node_id, follower)
             except UnavailableError as error:
                 if follower.state != "unreachable":
                     logger.info("storage node is unreachable", extra={"node": node_id, "error": str(error)})
                 follower.state, follower.poll_time, interval = "unreachable", start_time, _RETRY_SECONDS
                 self._wake_waiters()
+            interval = max(interval, _SECONDS_PER_ENTRY * follower.entry_count)
             await asyncio.sleep(start_time + interval - time.monotonic())
 
-    async def _poll_node(self, node_id: str, follower: _Follower) -> int:
-        """Return the number of changes."""
-        start_time, count = time.monotonic(), 0
+    async def _poll_node(self, node_id: str, follower: _Follower) -> None:
+        start_time = time.monotonic()
 
         def apply_answer(changes: InventoryChanges) -> None:
-            nonlocal count
-            count += len(changes.masks)
+            follower.entry_count += len(changes.masks)
             self._apply_changes(node_id, follower, changes)
             follower.poll_time, follower.answer_time = start_time, time.monotonic()
             self._wake_waiters()
@@ -186,7 +187,6 @@ class Inventories:
         )
         del follower.releases[: len(query.releases)]
         apply_answer(changes)
-        return count
 
     def _apply_changes(self, node_id: str, follower: _Follower, changes: InventoryChanges) -> None:
         if changes.log_id != follower.log_id:
