@@ -25,7 +25,7 @@ Commit 4292fe14 and release 0.8.0 ran in turn, with the kill, on seeds that guid
 The first pair gives no ratio, because other tenants delayed both runs, and unequally. No run broke a promise. The longest gap of 4292fe14 is the start, until version 1.
 Its mean weights are 0.98 for honest trainers and 0.03 to 0.05 for attackers, against 1.00 and 0.06 to 0.11. Neither learns the slow banks' patterns in 110 s.
 
-80% takes six versions instead of eight or nine, and they come every 2.1 s instead of 2.5 s. So most of the gain is from the reference trainer's longer first updates (3e774a89), and a loop without them gains less.
+80% takes six versions instead of eight or nine, and they come every 2.1 s instead of 2.5 s. So most of the gain is probably from the reference trainer's longer first updates (3e774a89), and a loop without them gains less.
 
 `benchmarks/time_to_target.py` has 60 trainers, and ran for 60 s on the earlier commit 37517c8c. Every run exited with 0.
 
@@ -88,12 +88,13 @@ Each row is one run, and rows of one commit mostly share a machine. Most commits
 - **Twice the updates per second gained nothing.** The first submit pacer settled at 250 to 290 submits a second, where the replicas' event loops saturate. Seal to commit took 1 to 1.7 s, and 80% took 12 or 13 versions.
   With longer first updates the AUPRC then fell from 0.71 to 0.62 before it recovered (row 13). At 200 a second, seal to commit takes 0.4 s (row 14). Since d0c6b8cb the pacer backs off near that rate.
 - **A lower priority for the trainers** hardly shortens the acknowledgements (row 11): the median was 1.0 s against 1.2 s.
-- **`_MEMBER_QUANTA_PER_ITERATION`** of 1 instead of 4 doubles the p99 of the first 10 s, and changes nothing later (rows 19 to 22). 4292fe14 has 1, and counts only CPU time towards it.
+- **One quantum of 5 ms for members per iteration of the event loop,** instead of four, doubles the p99 of the first 10 s and changes little later (rows 19 to 22).
+  4292fe14 still has one. 8fbf9d7d returned to four, and was not measured.
 
 ## What stands in the way
 
 - **The start is half of the time to 80%,** and has not become shorter than 10 s. The test bed forks 200 trainers a second, so the last starts at 5 s, and the median one has the model at 8 s.
   Until then, libcrypto is 45% of the replicas' CPU time, mostly for handshakes, and the kernel is 34% of the trainers'.
-- **Acknowledgements during the start** have a p99 of 3.7 to 6.6 s on a quiet machine, against 1.9 to 3.0 s in release 0.8.0.
-- **The shared disk.** A run with the kill writes 30 to 40 GB, in bursts of up to 1 GB/s that begin after 25 to 45 s. They are probably the evaluation's copies of the model.
+- **Acknowledgements during the start** have a p99 of 3.7 to 6.6 s on a quiet machine, against 1.9 to 3.0 s in release 0.8.0. That is with one quantum; with four it was 2.4 to 3.7 s.
+- **The shared disk.** A run with the kill writes 28 to 39 GB, in bursts of up to 1 GB/s that begin after 25 to 45 s. They are probably the evaluation's copies of the model.
   The p99 of a 5 s window is mostly 1 to 2 s, and up to 6 s in or after a burst. Trainers and replicas on separate machines share no disk.
