@@ -11,6 +11,8 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [The gap to the central model](gap-to-central.md)
 - [The reference trainer's update](local-update.md)
 - [How often trainers submit](submit-interval.md)
+- [The submit interval follows the store's capacity](submit-pacing.md)
+- [Longer updates in the first versions](first-updates.md)
 - [The server optimizer of rule version 6](server-optimizer.md)
 - [Step-size control](step-size.md)
 - [The server rate, and the delay of an update](server-rate.md)
@@ -38,6 +40,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Reversal and dominance](reversal.md)
 - [An independent search against reversal and dominance](independent-search-reversal.md)
 - [Only responses repay a penalty](repayment.md)
+- [The bound on what f updates move together](joint-bound.md)
 - [An independent search against repayment and the turn test](independent-search-responses.md)
 - [The limit on rare table entries](rare-entry-limit.md)
 - [Trust: which updates to down-weight](trust.md)
@@ -77,6 +80,13 @@ One file per design decision: the problem, each option with its numbers, and wha
 
 - [Where the time goes](where-the-time-goes.md)
 - [The time of a version and of an acknowledgement](version-latency.md)
+- [The speed of the step](step-speed.md)
+- [Who drives the rounds of a step](step-driver.md)
+- [Which replicas sign, commit and publish a version](first-signers.md)
+- [The replica's event loop at 400 updates a second](replica-loop.md)
+- [Following the ledger with a watch](ledger-watch.md)
+- [The path of a small update through the storage nodes](upload-path.md)
+- [Uploads while storage nodes are late or down](late-nodes.md)
 - [Sharding the payloads and the step](sharding.md)
 - [The throughput of a storage node, and the step after two failures](storage-throughput.md)
 - [The step on slices](sliced-step.md)
@@ -97,6 +107,8 @@ One file per design decision: the problem, each option with its numbers, and wha
 ## The SDK
 
 - [How the SDK holds local work](sdk-local-work.md)
+- [The trainer's passes over a large model](trainer-passes.md)
+- [A trainer's cost and latency for each version](trainer-latency.md)
 - [Telling a jump to other weights from training](sdk-jumps.md)
 - [Merging saved work once, and other ranks](sdk-work-once.md)
 - [Client timeouts and failover](sdk-failover.md)
@@ -110,6 +122,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Strict input](strict-input.md)
 - [Columns that do not fit the model](range-check.md)
 - [Federated evaluation](federated-evaluation.md)
+- [What an evaluation costs a trainer](evaluation-cost.md)
 - [The holdout alarm](holdout-alarm.md)
 - [Scoring in an authorization path](scoring.md)
 

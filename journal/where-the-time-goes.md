@@ -3,6 +3,8 @@
 The question: which phase of the main job takes the time to 80% of central, and how far is that from the hardware's limit?
 The 1,200 trainers need over 1 TB of memory, so one machine cannot answer it.
 
+The [runs with default settings](#with-default-settings) are the newest: 1.4 to 1.6 times the limit. These are the earlier ones:
+
 | Code | Seed | Attack | Holds 80% | Versions until then | Limit | Times the limit | Attackers' mean weight until then |
 |---|---|---|---|---|---|---|---|
 | [d0c1b2db](#commit-d0c1b2db-with-10-sign-flippers) | 9950 | `sign_flip` | 197 s | 47 | 14.4 s | 13.7 | 0.73 |
@@ -11,7 +13,7 @@ The 1,200 trainers need over 1 TB of memory, so one machine cannot answer it.
 | [3bdd73d3](#commit-3bdd73d3-with-10-sign-flippers) | 9951 | `sign_flip` | 61 s | 22 | 16.9 s | 3.6 | 0.05 |
 | 3bdd73d3 | 9951 | None | 55 s | 21 | 16.9 s | 3.3 | |
 
-Each row is one run, and these are all of them. The first guided the changes, so only seed 9951 is fresh. The aim of twice the limit is missed.
+Each row is one run. The first guided the changes, so only seed 9951 is fresh. They missed the aim of twice the limit.
 
 ## Method
 
@@ -114,7 +116,7 @@ The timer's rule also applies after an outage. After a power loss at all replica
 **Wrong guess:** that the burst of the start was the cost. It gives two versions within 7 s. The cost was that the trainers stayed aligned afterwards.
 The burst itself comes from the test bed, whose trainers connect a minute early, and it remains: the times exclude starting the processes and loading the model.
 
-### What stands in the way
+### What stood in the way
 
 - **The number of sequential rounds times their length.** The target takes 22 versions, or about ten updates of each trainer. Twice the limit would need a version every 1.5 s.
 - **The step's latency.** From seal to commit takes 1.3 to 1.9 s, depending on the machines, and the next seal waits for the commit. So no interval gives much less than 30 to 40 s.
@@ -130,7 +132,7 @@ with 100% of the samples on disk. That run was the fastest.
 The questions: where does the time go with evaluation, an aggregator and rule 9, how much does each speed change gain there, and does the store carry 250 dense updates a second with two storage nodes down?
 A 32-core machine holds about 100 such trainers, so these need separate machines.
 
-The machines are those of [the method](#method), except that the banks have 92 machines of 4 cores, with 13 to 15 trainers each. The runs last 120 s.
+The machines are those of [the method](#method), except that the banks have 92 machines of 4 cores, with 13 to 15 trainers each.
 
 ### Commit d9a4fa80, before the speed changes
 
@@ -159,3 +161,63 @@ The kernel also killed 18 trainers, because all trainers of a machine reach thei
 
 An honest loop slept for 88% of the time, and an attacker waited 71% for its outcome. The machines mostly waited, for a chain of latencies: the interval is 6 s because the replicas' event loops
 are 71% busy at 170 updates a second, and a shorter one would gain nothing while seal to commit takes 2.1 s. So the step, the commit path and the loop's cost per update must all fall before the interval can.
+
+### Commit 340d6228, half-way
+
+The same seed: **30.4 s and 20 versions, 2.3 times the limit of 13.4 s.** Seal to commit took 0.63 s, and the store acknowledged 330 updates a second. The acknowledgement was now the limit, at 0.46 s and 3.3 s at p99.
+One replica's machine lost 73% of its time to other tenants, and 85% of the acknowledgements over 1.2 s had passed through it. Its pollers also had each head up to 15 s late. So storage nodes and trainers now leave a slow replica.
+The report listed 65 updates as lost. All were acknowledged in the last second, and the test bed's lookups, one after another, had not reached them when the store stopped 10 s later. It now runs four at a time, and no later run had one.
+
+### Commit 8fbf9d7d, against release 0.8.0
+
+The code that ran lacks only that commit's fix for a false storage node. The seeds are fresh, and the releases ran in turn on the same machines. [docs/performance.md](../docs/performance.md#full-size) has the other figures.
+
+| Seed | Release 0.8.0: holds 80%; versions | Now | Limit | Times the limit |
+|---|---|---|---|---|
+| 6202 | 73 s; 22 | 24.4 s; 20 | 16.5 s | 1.5 |
+| 6203 | 67 s; 24 | 23.7 s; 20 | 16.7 s | 1.4 |
+| 6204 | 76 s; 25 | 28.9 s; 22 | 18.1 s | 1.6 |
+
+- Release 0.8.0 filled some machines' disks of 24 GB with its evaluation's files. With seed 6203 that ended 21 trainers, from 67 s on. The other two runs lack those machines' results, so their times are from the observer's output.
+- The new run of seed 6204 started while the old one's store still ran. 130 trainers refused its certificate and exited, so 1,070 took part.
+- The new runs reach the target before the first fault at 45 s, and the old ones after it. No fault then caused a commit gap over 2.5 s in the new runs.
+- The limit uses Adam's rate of 0.015, which was tuned on other seeds. A better optimizer would lower it.
+
+The phases of seed 6203, with those of release 0.8.0 in brackets:
+
+| Phase, in seconds | 50% done | 90% done | Last done | Median | p99 | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start, until the first acknowledgement | 1.37 | 1.72 | 2.19 | 1.37 (1.40) | 2.15 (3.73) | More work: half of the slowest tenth are attackers |
+| Local work | -0.72 | -0.33 | -0.16 | 2.72 (6.23) | 5.49 (12.21) | Slow links, 11 Mbps at the median, which first download their previous result |
+| Encode | -0.71 | -0.30 | -0.13 | 0.02 (0.21) | 0.09 (2.78) | Slower machines: 26% of their time lost, against 16% |
+| Upload and acknowledgement | -0.34 | 0.01 | 0.20 | 0.33 (0.32) | 1.58 (1.40) | Waiting for others in the first 10 s, when all submit at once. Later the p99 is 0.8 to 1.4 s |
+| Wait for the seal | 0 | 0 | 0 | 0.27 (0.94) | 1.31 (3.73) | Waiting for others: the first of the K = 480 updates |
+| Step | 0.48 | 0.50 | 0.50 | 0.48 (1.33) | 0.75 (2.00) | Not found |
+| Certify and commit | 0.59 | 0.59 | 0.59 | 0.08 (0.16) | 0.13 (0.46) | Not found |
+| Delivery of the head | 0.70 | 0.89 | 2.09 | 0.11 (0.23) | 1.15 (4.09) | Slow links, 6 Mbps at the median |
+| Delivery of the delta | 0.85 | 1.20 | 4.14 | 0.14 (0.45) | 3.84 (2.38) | Slow links, 5 Mbps at the median |
+| Apply, in the training loop | 2.05 | 3.31 | 6.03 | 1.06 (1.66) | 2.99 (7.90) | A paced loop loads a version only before its next steps |
+
+| Share of the time | Cores | Main thread | Computing | On disk | Sending | Receiving | CPU lost to other tenants |
+|---|---|---|---|---|---|---|---|
+| Honest trainer | 0.06 | 4% | 9% | 0% | 4% | 13% | 16% |
+| Attacker | 0.13 | 11% | 15% | 0% | 5% | 11% | 16% |
+| Replica | 1.28 | 58% | 79% | 4% | 6% | 6% | 24% |
+| Storage node | 1.42 | 42% | 84% | 4% | 19% | 14% | 31% |
+
+An honest loop sleeps for 94% of the time to keep its step rate, and an attacker waits 87% for its outcome. Attackers sent 12% of the updates, against 11%.
+
+Most of the gain is a version of 1.2 s instead of 2.8 s, since the number of versions fell only from 22 to 25 to 20 to 22. No change was run alone at full size. Their own gains are from one machine or the simulator:
+[the step](step-speed.md), [its driver](step-driver.md), [the signers](first-signers.md), [the replica's loop](replica-loop.md), [the watch](ledger-watch.md), [uploads](upload-path.md), [the trainer's passes](trainer-passes.md),
+[its latency](trainer-latency.md), [evaluation](evaluation-cost.md), [the interval](submit-pacing.md) and [the first updates](first-updates.md).
+
+**Costs.** Sign flippers keep 0.25 to 0.41 of their weight in the first 15 s, against 0.08, and under 0.03 from 30 s on, when release 0.8.0 still gave them 0.16. Honest trainers have 0.91 to 0.97 from 30 s on, against 1.00,
+which coincides with the start of the [joint bound](joint-bound.md). Seed 6204 fell by 5.9 points at version 13, below the target; release 0.8.0 fell by 3.2 on that seed.
+
+### What stands in the way
+
+- **Twenty sequential versions.** A higher rate [oscillates](first-updates.md), and an interval below about three version times gains nothing.
+- **The interval's minimum of 2.4 s.** The trainers are near it, and the replicas' event loops are 58% busy at 430 updates a second, with a flat profile. More would need a second process for the members' connections.
+- **The acknowledgement did not get faster,** only twice as frequent: 0.33 s against a limit of about 0.1 s. Batching takes 40 ms of it, and the save and the certificate 0.11 s.
+- **The step** takes 0.48 s for about 0.2 s of computation on the nodes, in five exchanges.
+- **The slowest links.** A delta's budget is half of their downlink.
