@@ -79,6 +79,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 ## Speed and scale
 
 - [Where the time goes](where-the-time-goes.md)
+- [The stand-in's speed](standin-speed.md)
 - [The time of a version and of an acknowledgement](version-latency.md)
 - [The speed of the step](step-speed.md)
 - [Who drives the rounds of a step](step-driver.md)

@@ -221,3 +221,30 @@ which coincides with the start of the [joint bound](joint-bound.md). Seed 6204 f
 - **The acknowledgement did not get faster,** only twice as frequent: 0.33 s against a limit of about 0.1 s. Batching takes 40 ms of it, and the save and the certificate 0.11 s.
 - **The step** takes 0.48 s for about 0.2 s of computation on the nodes, in five exchanges.
 - **The slowest links.** A delta's budget is half of their downlink.
+
+### Dense updates with two storage nodes down
+
+[docs/performance.md](../docs/performance.md#storage-nodes) has the method. These are all runs that produced a history, in their order. The first three shared one set of machines, and the others a second.
+
+| Code | Merged updates/s | Longest gap | Acknowledgement p50, p99 | Note |
+|---|---|---|---|---|
+| f61384c0 | 182 | 23.5 s | 4.6, 15.1 s | Worse than the release. A budget per loop iteration counted link time, the queue at a slow node had no bound, and the steps after the failure copied needless slices into a very slow node |
+| Release 0.8.0 | 203 | 21.3 s | 2.7, 8.8 s | |
+| 013b1b65 | 248 | 13.9 s | 2.8, 6.9 s | With those three fixed |
+| 8fbf9d7d | 252 | 14.4 s | 1.3, 4.0 s | |
+| Release 0.8.0 | 263 | 9.1 s | 1.6, 4.2 s | Not comparable: its history has only 70 s, probably from a late start, so the failure preceded version 2, and the rate includes that backlog |
+| 8fbf9d7d, a fifth of the clients prefer one node | 223 | 17.0 s | 3.1, 16.2 s | |
+
+**The hard case is uneven traffic.** The p99 rose to 22 s before any failure, and clients fell back to the replicas after 12 s. A client stays at a node that answers that it is busy, so nothing moves that load to the others; this was not traced.
+**Recovery** misses 15 s because the twelve remaining nodes have almost no spare capacity for the backlog.
+
+### Faults that these runs showed, and that are still open
+
+The [known issues](../docs/known-issues.md) have those that users can meet. These are leads from reading or from single runs:
+
+- A cut-off replica that joins a step which is already committed may count healthy storage nodes as stalled for 60 s.
+- Without storage nodes, an inbox header of another trainer ends the step's child process. With them it fails only that attempt.
+- A client's detection of a silent node within 0.3 s did not fire on saturated links, probably because it needs a round trip under 0.15 s.
+- A step driver that restarts with certificate files which the roster does not list yet is refused, and its replica then computes the step itself.
+- `standin.toml` still writes 28 to 39 GB in 110 s, in bursts, probably the evaluation's model copies.
+- The mutant `commit_other_bytes` of `benchmarks/faults` changes nothing, as in release 0.8.0.

@@ -93,9 +93,8 @@ async def test_an_inventory_arrives_in_pages_and_a_partial_one_proves_no_absence
     poll_node, states = inventories.Inventories._poll_node, []
 
     async def record_poll(self, node_id, follower):
-        count = await poll_node(self, node_id, follower)
-        states.append((count, node_id in self.select_incomplete_nodes()))
-        return count
+        await poll_node(self, node_id, follower)
+        states.append((follower.entry_count, node_id in self.select_incomplete_nodes()))
 
     async with ShardedCluster(tmp_path, 3) as cluster:
         update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
