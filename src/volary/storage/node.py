@@ -83,6 +83,9 @@ class StorageNode:
         if manifest := self.follower.manifest:
             self.sessions.end_committed_sessions(manifest.version)
 
+    async def preload_updates(self) -> None:
+        await self.sessions.preload_updates(self.follower.membership.roster.parameters.buffer_size)
+
     async def maintain_resources(self) -> None:
         self.gateway_monitor.send_health(self.get_health(), self.follower.membership.denied_fingerprints)
         await self.sessions.end_idle_sessions()
@@ -131,7 +134,7 @@ async def run_storage_node(
         await run_until_error(
             _supervise_gateway(start_gateway, node.gateway_monitor),
             run_periodically(node.follow_store, FOLLOW_INTERVAL),
-            run_periodically(node.sessions.preload_updates, PRELOAD_INTERVAL),
+            run_periodically(node.preload_updates, PRELOAD_INTERVAL),
             run_periodically(node.maintain_resources, _MAINTENANCE_INTERVAL),
             run_periodically(node.log.disk.probe_disk, PROBE_INTERVAL),
             run_periodically(node.log.retry_unreadable_records, _READ_RETRY_INTERVAL),

@@ -115,9 +115,13 @@ class StepSessions:
                     session.commit_time = time.monotonic()
                     session.inputs.put_nowait(b"")
 
-    async def preload_updates(self) -> None:
-        """Have the child of the next step read and verify the updates that were stored since the last call."""
-        if not self._idle_children or self._preloaded_size >= MAX_PRELOADED_BYTES:
+    async def preload_updates(self, buffer_size: int) -> None:
+        """Have the child of the next step read and verify the updates that were stored since the last call.
+
+        A small buffer gains nothing by that, and a step that reads the disk also finds damage since the write.
+        """
+        is_small = buffer_size < _MIN_BUSY_BUFFER_SIZE
+        if is_small or not self._idle_children or self._preloaded_size >= MAX_PRELOADED_BYTES:
             return
         masks, self._preload_cursor = self._log.list_page(self._preload_cursor, _MAX_PRELOAD_COUNT)
         if records := [(update_id, self._log.locate_records(update_id, mask)) for update_id, mask in masks.items()]:
