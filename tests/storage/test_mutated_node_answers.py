@@ -25,8 +25,12 @@ PATHS = (messages.BUNDLES_PATH, messages.INVENTORY_PATH, messages.READS_PATH, me
 
 
 @pytest.fixture
-async def store(tmp_path):
+async def store(tmp_path, monkeypatch):
     """`store.true_bodies` has node 0's longest answer at each path, while version 1 was committed and recomputed."""
+    # The lying server replaces whole bodies, so the inventory must not be streamed.
+    monkeypatch.setattr(
+        "volary.store.shards.inventories.InventoryQuery", lambda *fields: messages.InventoryQuery(*fields[:-1], False)
+    )
     true_bodies = {messages.COPIES_PATH: encode_object(True), messages.OUTPUTS_PATH: encode_object([b"output"])}
 
     def create_recorder(path):
@@ -41,6 +45,7 @@ async def store(tmp_path):
             liar.url, liar.lies = cluster.storage_specs[0].url, {path: create_recorder(path) for path in PATHS}
             await cluster.check_merged(update_ids := await cluster.submit_updates(cluster.trainer_ids[:3]))
             storage, node_id = cluster.replicas[0].storage, cluster.get_node_id(0)
+            await wait_until(lambda: messages.INVENTORY_PATH in true_bodies)
             masks = [(update_ids[0], storage.holdings.full_mask)]
             await storage.calls.read_bundles(node_id, masks)
             true_bodies.setdefault(messages.BUNDLES_PATH, encode_object(True))
