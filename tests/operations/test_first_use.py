@@ -9,10 +9,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 import safetensors.numpy
+from typer.main import get_command
 from typer.testing import CliRunner
 
 import volary
-from volary.cli.main import create_app
+from volary.cli.main import COMMAND_MODULES, create_app
 from volary.configuration import load_config, save_config
 from volary.fraud.records.loader import DataConfig
 from volary.identity.roster import parse_url
@@ -35,6 +36,10 @@ def create_replicas(run_volary):
         run_volary(f"consortium create payments --model model.safetensors{options}")
 
     return create_consortium
+
+
+def test_every_command_imports_only_its_own_module():
+    assert get_command(create_app()).commands.keys() == COMMAND_MODULES.keys()
 
 
 def test_version_option_prints_the_release(run_volary):

@@ -18,7 +18,7 @@ COMMAND_MODULES = {
     "aggregate": "aggregate",
     **dict.fromkeys(("status", "outcome", "dashboard"), "inspection"),
     "audit": "audit",
-    **dict.fromkeys(("export", "pin", "unpin"), "versions"),
+    **dict.fromkeys(("export", "pin", "unpin", "rollback", "reset-evaluation"), "versions"),
     **dict.fromkeys(("evaluate", "score", "calibrate", "export-onnx"), "scoring"),
     **dict.fromkeys(("adapt", "compare"), "adaptation"),
     "follow": "follow",
