@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.cluster import Cluster, wait_until
+from tests.support.restore import restore_store
 from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
@@ -49,7 +50,7 @@ async def test_minority_does_not_seal(tmp_path, peer_rule_versions):
 
 
 async def test_adoption_survives_restart_and_seal_of_earlier_release(tmp_path, peer_rule_versions, monkeypatch):
-    peer_rule_versions[0] = RULE_VERSION
+    peer_rule_versions[:] = [RULE_VERSION, RULE_VERSION]
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions()
         with monkeypatch.context() as patch:
@@ -61,7 +62,7 @@ async def test_adoption_survives_restart_and_seal_of_earlier_release(tmp_path, p
                 seed=bytes(32), delta_byte_budget=4096, rule_version=RULE_VERSION - 1, unix_time=0.0
             )
             await cluster.stop_replica(0)
-        peer_rule_versions[0] = None
+        peer_rule_versions[:] = [None, RULE_VERSION - 1]
         await cluster.start_replicas(0)
         await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
         assert cluster.replicas[0].ledger.view.seal.rule_version == RULE_VERSION
@@ -88,3 +89,24 @@ async def test_certified_chain_keeps_its_rule_version_until_every_replica_is_upg
         peer_rule_versions[:] = [RULE_VERSION, RULE_VERSION]
         await cluster.commit_versions()
         assert ledger.view.seal.rule_version == RULE_VERSION
+
+
+@pytest.mark.parametrize(("reported", "expected"), [(RULE_VERSION - 1, RULE_VERSION - 1), (None, RULE_VERSION)])
+async def test_new_chain_starts_with_a_rule_version_that_all_reachable_replicas_have(
+    tmp_path, peer_rule_versions, reported, expected
+):
+    peer_rule_versions[:] = [RULE_VERSION, reported]
+    async with Cluster(tmp_path) as cluster:
+        assert (await cluster.commit_versions(2)).manifest.seal.rule_version == expected
+
+
+@pytest.mark.parametrize("rule_version", [RULE_VERSION - 1, RULE_VERSION])
+async def test_restore_keeps_the_rule_version(tmp_path, peer_rule_versions, rule_version):
+    peer_rule_versions[:] = [RULE_VERSION, rule_version]
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(2)
+        peer_rule_versions[:] = [RULE_VERSION - 1, None]
+        await restore_store(cluster)
+        assert (await cluster.commit_versions()).manifest.seal.rule_version == rule_version
+        peer_rule_versions[:] = [RULE_VERSION, RULE_VERSION]
+        assert (await cluster.commit_versions()).manifest.seal.rule_version == RULE_VERSION

@@ -11,7 +11,6 @@ from pathlib import Path
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from volary.aggregation.registry import RULE_VERSION
 from volary.aggregation.step import StepResult
 from volary.aggregator.recomputation import list_entries
 from volary.aggregator.worker import compute_version
@@ -34,6 +33,7 @@ from volary.protocol.participation import select_participation
 from volary.protocol.roster import Epoch, Role, Roster
 from volary.protocol.update import BufferEntry
 from volary.protocol.version_ranges import collect_ranges
+from volary.store.commit.rule_adoption import retain_rule_version
 from volary.store.recovery.backup import BackupDescription, Participant, create_backup_directory, read_description
 from volary.store.recovery.epoch_directory import write_blob, write_history, write_snapshot
 from volary.store.recovery.epochs import RosterTree, choose_epoch_number, select_members
@@ -239,7 +239,7 @@ def _compute_first_version(
         # The step computes staleness from the numbers, which would count the skipped ones.
         max_staleness=roster.number if entries else parameters.max_staleness,
         rule=parameters.rule,
-        rule_version=RULE_VERSION,
+        rule_version=retain_rule_version(ledger, history.read_manifest(history.head_version).seal),
         time=time.time(),
         deferred_ids=participation.waiting_ids or UNSET,
         rollback=rollback,

@@ -8,6 +8,7 @@ later one. Without them, one replica of each majority suffices, so a majority mu
 from collections.abc import Sequence
 
 from volary.aggregation.registry import RULE_VERSION, RULES
+from volary.protocol.chain import Seal
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.store.ledger.view import LedgerView
@@ -20,7 +21,17 @@ def select_rule_version(view: LedgerView, replicas: Sequence[ReplicaHealth]) -> 
         return RULE_VERSION
     if view.max_rule_version in RULES and view.roster.requires_certificates:
         return view.max_rule_version
-    return RULE_VERSION if 2 * upgraded_count > len(replicas) else None
+    if 2 * upgraded_count <= len(replicas):
+        return None
+    # A chain without a seal. An unreachable replica must not keep a new store from its own release's rule version.
+    has_earlier_release = any(health.rule_version == RULE_VERSION - 1 for health in replicas)
+    return RULE_VERSION - 1 if has_earlier_release and view.roster.requires_certificates else RULE_VERSION
+
+
+def retain_rule_version(view: LedgerView, head_seal: Seal | None) -> int:
+    """For a restore, which knows no replica's release, and so leaves the adoption to the replicas."""
+    rule_version = max(view.max_rule_version, head_seal.rule_version if head_seal else 0)
+    return rule_version if rule_version in RULES else RULE_VERSION
 
 
 def require_rule_version(view: LedgerView, replicas: Sequence[ReplicaHealth]) -> int:
