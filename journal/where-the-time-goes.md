@@ -247,4 +247,3 @@ The [known issues](../docs/known-issues.md) have those that users can meet. Thes
 - A client's detection of a silent node within 0.3 s did not fire on saturated links, probably because it needs a round trip under 0.15 s.
 - A step driver that restarts with certificate files which the roster does not list yet is refused, and its replica then computes the step itself.
 - `standin.toml` still writes 28 to 39 GB in 110 s, in bursts, probably the evaluation's model copies.
-- The mutant `commit_other_bytes` of `benchmarks/faults` changes nothing, as in release 0.8.0.

@@ -11,6 +11,8 @@ rule version 8. The same mistake: a chain without a seal, such as a successor th
 **Fix.** A restore keeps the rule version in force, and the replicas adopt the new one by their usual check. A chain without a seal starts with the previous version if a replica
 reports that. An unreachable one does not count, or a new store with one replica down would start with the old rule.
 
+The tester's script now has gaps of 1.8 and 2.1 s.
+
 **Cost.** None measured. A replica of 0.8.0 that is added after the adoption still signs no step, so it counts as down.
 
 **Tests.** `test_restore_keeps_the_rule_version` and `test_new_chain_starts_with_a_rule_version_that_all_reachable_replicas_have` in `tests/store/test_rule_adoption.py`.

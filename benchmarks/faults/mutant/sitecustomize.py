@@ -53,6 +53,12 @@ def submit_without_compare():
     Ledger._write_inbox_batch = lambda ledger, batch: write_batch(ledger, [Transaction([], t.puts) for t in batch])
 
 
+async def compute_result(compute_version, committer, buffer):
+    await compute_version(committer, buffer)
+    computed_buffer, result = committer._computed or (None, None)
+    return result if computed_buffer == buffer else None
+
+
 def commit_without_compare():
     """A step that finishes late writes its head, whatever the current head is."""
     from volary.protocol.encoding import compute_hash
@@ -62,11 +68,10 @@ def commit_without_compare():
     compute_version = Committer._compute_version
 
     async def compute_and_commit(committer, buffer):
-        result, seal = await compute_version(committer, buffer), buffer.seal
+        result, seal = await compute_result(compute_version, committer, buffer), buffer.seal
         if result is not None and committer._ledger.view.head.version >= seal.version:
             head = LedgerHead(seal.version, compute_hash(result.manifest), seal.cut)
             await committer._ledger._write([], (HEAD_KEY, encode_versioned(head)))
-        return result
 
     Committer._compute_version = compute_and_commit
 
@@ -86,12 +91,12 @@ def commit_other_bytes():
     compute_version = Committer._compute_version
 
     async def compute_and_alter(committer, buffer):
-        result = await compute_version(committer, buffer)
+        result = await compute_result(compute_version, committer, buffer)
         if result is None or buffer.seal.version % 10:
-            return result
+            return
         manifest = decode_object(result.manifest, Manifest)
         manifest = msgspec.structs.replace(manifest, delta_hash=compute_hash(b""), delta_size=0)
-        return type(result)(manifest=encode_object(manifest), record=result.record, delta=b"")
+        committer._computed = buffer, type(result)(manifest=encode_object(manifest), record=result.record, delta=b"")
 
     Committer._compute_version = compute_and_alter
 
