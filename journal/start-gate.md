@@ -30,6 +30,8 @@ Nothing weaker works. A write is on a majority q, and up to f = n - q holders ma
 fenced, an intact holder is certain to answer only if a + min(k, f) < q. For n = 3 or 5, that means that nobody is absent,
 or that q unfenced replicas answer.
 
+A [restart within one boot](bugs/running-majority-waits.md#a-restart-within-one-boot) later became a third case.
+
 **Silent members.** Case 2 would wait for a replica that has been down for days. So the leader removes a member whose
 supervisor has not answered for 10 s, if etcd's quorum remains a majority of the roster: 3 voters become 2, and 5 become 4.
 Every commit is still on a majority of the roster, except while a second replica of 5 replaces its ID. Blobs and signatures count the

@@ -1,4 +1,4 @@
-# A running majority waits for an absent replica
+# A running majority waits for an absent replica (partly fixed)
 
 **Found by** an independent tester of the core store (a model). After a power loss from which one replica does not return, or a restart just after another's crash, a majority runs and commits nothing. That breaks promise 5.
 
@@ -8,11 +8,30 @@ where it loses an acknowledged write and can give two models one number. Only A,
 
 **The operator's way out.** Start an empty replica at A's URLs. That is the statement that A's disk is lost, and nothing is lost unless B or C was reverted too.
 
-**Not fixed: a restart within one boot.** Memory outside the volume can tell the histories apart, so a rule exists. Two designs were worked out, and neither was built:
+`test_majority_with_intact_disks_commits_after_a_power_loss_from_which_one_replica_does_not_return` is expected to fail.
 
-| Design | Obstacle |
+## A restart within one boot
+
+Memory outside the volume can tell the two histories apart, if it never lags the log.
+
+| Design | Result |
 |---|---|
-| Record the log's position and the fence's deadline in `/run` several times a second | After SIGKILL the record lags the log. A snapshot from within that lag passes, so the timer can lose a write |
-| Record them once, after etcd has stopped | Exact, but only for a clean stop. A restarted member is then no longer fenced at once, which widens the [window of a revert with memory](../start-gate.md#limits), and a stopped member could be removed only after 30 s |
+| Record the log's position several times a second | After SIGKILL the record lags the log. A snapshot from within that lag passes, and can lose a write |
+| Record it once, after etcd has stopped | Exact, but only for a clean stop |
+| Follow the WAL's records in the proxy | Exact, unless the file is replaced under etcd. It also reads the disk for each message |
+| **Record the offset of etcd's own descriptor before any of its bytes is used** | Chosen. The proxy and the replica read it from `/proc/PID/fdinfo`, and write it to `/dev/shm` |
 
-**Test.** `test_majority_with_intact_disks_commits_after_a_power_loss_from_which_one_replica_does_not_return` is expected to fail.
+The replica needs a slot of its own: a leader sends an entry while it writes it, and can answer its client before the proxy sees another byte.
+A random ID of the run, in the record and in the directory, excludes a longer log from an earlier branch.
+
+A member whose log reaches both offsets continues as if it had been paused: until 30 s after its last barrier, it may reach its peers without waiting for an absent one.
+
+**A first design could lose a write.** A stopped member used to be fenced at once, which protected it from a peer that was reverted with its memory. So each report now has the sender's `CLOCK_BOOTTIME`, and the
+restarted member admits only the peers whose clock has kept pace with its own, within the round trips and 0.1 s. A peer of 0.8.0 sends no clock, and is not admitted in this way.
+
+**Costs.** Two or three system calls for each message from etcd, and one more checkpoint at its start.
+
+**Limits.** A hypervisor that advances that clock over a revert defeats the comparison within those 30 s, as it does for a paused member. A run of 0.8.0 writes no record, so a downgrade, a revert to just
+before it and an upgrade within 30 s would pass. A stop of over 30 s still waits, since the others are fenced by then.
+
+**Tests.** `tests/store/test_process_restart.py`. The other tests' stops now delete the record, so that they still model reboots.

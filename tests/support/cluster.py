@@ -148,12 +148,15 @@ class Cluster(contextlib.AsyncExitStack):
     async def _run_replica(self, index):
         await run_store(self.configs[index], lambda replica: self.replicas.update({index: replica}))
 
-    async def stop_replica(self, index):
+    async def stop_replica(self, index, keeps_memory=False):
+        """Unless `keeps_memory`, the machine shuts down too."""
         task = self._tasks.pop(index)
         task.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await task
-        self.replicas.pop(index, None)
+        replica = self.replicas.pop(index, None)
+        if replica is not None and replica.supervisor is not None and not keeps_memory:
+            replica.supervisor.run_record_path.unlink(missing_ok=True)
 
     async def stop_and_remove_replica(self, index):
         """Stop a replica as if for a long time, so that the others can restart without it."""

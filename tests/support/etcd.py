@@ -104,8 +104,8 @@ class SupervisedReplica:
     def is_up(self):
         return self._task is not None
 
-    async def kill(self):
-        """End etcd with SIGKILL, and the supervisor."""
+    async def kill(self, keeps_memory=False):
+        """End etcd with SIGKILL, and the supervisor. Unless `keeps_memory`, the machine loses its power too."""
         task, self._task = self._task, None
         if task is None:
             return
@@ -115,6 +115,8 @@ class SupervisedReplica:
         task.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await task
+        if not keeps_memory:
+            self.supervisor.run_record_path.unlink(missing_ok=True)
 
     def wipe(self):
         shutil.rmtree(self.config.data_directory)

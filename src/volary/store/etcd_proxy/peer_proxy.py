@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from volary.event_loop import create_event_loop
+from volary.store.etcd_proxy.log_mark import LogMark, Slot
 from volary.store.etcd_proxy.peer_tunnels import PeerTunnels, configure_socket, join_streams, read_peer_fingerprint
 from volary.store.etcd_proxy.permit import Permit
 
@@ -27,7 +28,7 @@ _ACCEPT_INTERVAL_SECONDS = 0.002
 
 
 class ProxyOptions(msgspec.Struct, frozen=True):
-    """The process's only argument, as JSON. Each line of its standard input is a Permit, as JSON."""
+    """The process's only argument, as JSON. Its standard input has etcd's process ID, and then one Permit per line."""
 
     listener_descriptor: int
     tunnel_descriptor: int
@@ -35,6 +36,7 @@ class ProxyOptions(msgspec.Struct, frozen=True):
     authority_certificate: str
     certificate: str
     private_key: str
+    mark_descriptor: int | None
 
 
 class _PeerProxy:
@@ -50,11 +52,12 @@ class _PeerProxy:
             options.authority_certificate,
             options.certificate,
             options.private_key,
-            self._is_expired,
+            self._may_forward,
         )
         os.chdir(socket_directory)  # A Unix socket's address has at most 107 bytes.
         self._fingerprints: list[str] = []
         self._permit = Permit()
+        self._mark: LogMark | None = None
         self._handshake_hosts: dict[asyncio.Task[None], str] = {}
         self._admitted_fingerprints: dict[asyncio.Task[None], str] = {}
 
@@ -62,6 +65,9 @@ class _PeerProxy:
         """Return at the end of standard input."""
         loop, lines = asyncio.get_running_loop(), asyncio.StreamReader()
         await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+        process_id = int(await lines.readline() or 0)
+        if self._options.mark_descriptor is not None:
+            self._mark = LogMark(self._options.mark_descriptor, Slot.PROXY, process_id)
         self._apply_line(await lines.readline())
         await self._tunnels.start_server(socket.socket(fileno=self._options.tunnel_descriptor))
         async with asyncio.TaskGroup() as group:
@@ -76,8 +82,8 @@ class _PeerProxy:
             self._replace_fingerprints({})
         self._replace_fingerprints(self._permit.fingerprints_by_url)
 
-    def _is_expired(self) -> bool:
-        return self._permit.is_expired()
+    def _may_forward(self, is_from_etcd: bool) -> bool:
+        return not self._permit.is_expired() and (not is_from_etcd or self._mark is None or self._mark.record_offset())
 
     def _replace_fingerprints(self, fingerprints_by_url: dict[str, tuple[str, ...]]) -> None:
         self._tunnels.replace_fingerprints(fingerprints_by_url)
@@ -118,7 +124,7 @@ class _PeerProxy:
             stack.callback(self._admitted_fingerprints.pop, task)
             etcd_reader, etcd_writer = await asyncio.open_unix_connection(self._socket_name)
             stack.callback(etcd_writer.close)
-            await join_streams((reader, writer), (etcd_reader, etcd_writer), self._is_expired)
+            await join_streams((etcd_reader, etcd_writer), (reader, writer), self._may_forward)
 
     async def _complete_handshake(self, connection: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         configure_socket(connection)

@@ -30,6 +30,8 @@ from volary.store.etcd_proxy.loopback import decode_peer_url
 
 Address = tuple[str, int]
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+MayForward = Callable[[bool], bool]
+"""Gets whether the bytes are from etcd."""
 
 _CONNECT_TIMEOUT = 2.0
 """For each IP address of a host. It equals etcd's own."""
@@ -46,11 +48,11 @@ class PeerTunnels:
         authority_certificate: str,
         certificate: str,
         private_key: str,
-        is_expired: Callable[[], bool],
+        may_forward: MayForward,
     ) -> None:
         """`directory` is private, and holds the authority for the handshakes with etcd."""
         self._directory = directory
-        self._is_expired = is_expired
+        self._may_forward = may_forward
         self._authority_path = Path(authority_certificate).absolute()
         self._certificate_path = Path(certificate).absolute()
         self._client_context = ssl.create_default_context(cafile=authority_certificate)
@@ -81,7 +83,7 @@ class PeerTunnels:
             async with asyncio.timeout(_SETUP_TIMEOUT):
                 method, target, _ = (await reader.readuntil(b"\r\n\r\n")).decode().split(maxsplit=2)
                 address = parse_url(decode_peer_url(url := f"https://{target}"))
-                if method != "CONNECT" or address not in self._fingerprints or self._is_expired():
+                if method != "CONNECT" or address not in self._fingerprints or not self._may_forward(False):
                     return
                 peer_reader, peer_writer = await self._connect_to_peer(address)
                 stack.callback(peer_writer.close)
@@ -94,7 +96,7 @@ class PeerTunnels:
                 await writer.start_tls(context)
             # Any local process can reach the listener. etcd reads the file at each handshake, also after a renewal.
             if read_peer_fingerprint(writer) == compute_fingerprint(load_certificate(self._certificate_path)):
-                await join_streams((reader, writer), (peer_reader, peer_writer), self._is_expired)
+                await join_streams((reader, writer), (peer_reader, peer_writer), self._may_forward)
 
     async def _connect_to_peer(self, address: Address) -> Stream:
         # One lookup for each peer at a time, so that a name that does not resolve cannot occupy every thread.
@@ -147,10 +149,10 @@ def read_peer_fingerprint(writer: asyncio.StreamWriter) -> str:
     return read_fingerprint(ssl_object.getpeercert(binary_form=True))
 
 
-async def join_streams(first: Stream, second: Stream, is_expired: Callable[[], bool]) -> None:
-    """Copy in both directions until one ends. `is_expired` is checked before each write, and so also after a pause."""
-    directions = ((first[0], second[1]), (second[0], first[1]))
-    copies = [asyncio.create_task(_copy_stream(*direction, is_expired)) for direction in directions]
+async def join_streams(etcd: Stream, peer: Stream, may_forward: MayForward) -> None:
+    """Copy in both directions until one ends. `may_forward` is called before each write, and so also after a pause."""
+    directions = ((etcd[0], peer[1], True), (peer[0], etcd[1], False))
+    copies = [asyncio.create_task(_copy_stream(*direction, may_forward)) for direction in directions]
     try:
         await next(asyncio.as_completed(copies))
     finally:
@@ -159,9 +161,9 @@ async def join_streams(first: Stream, second: Stream, is_expired: Callable[[], b
 
 
 async def _copy_stream(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_expired: Callable[[], bool]
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_from_etcd: bool, may_forward: MayForward
 ) -> None:
     with contextlib.suppress(OSError):
-        while (data := await reader.read(_READ_SIZE)) and not writer.is_closing() and not is_expired():
+        while (data := await reader.read(_READ_SIZE)) and not writer.is_closing() and may_forward(is_from_etcd):
             writer.write(data)
             await writer.drain()

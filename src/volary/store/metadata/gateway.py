@@ -6,6 +6,7 @@ The gateway writes 64-bit integers as strings, omits default values, and ignores
 import asyncio
 import contextlib
 import sys
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -72,6 +73,8 @@ class EtcdGateway:
         self._credentials = credentials
         self._pool: ConnectionPool | None = None
         self._leader_timeouts: set[asyncio.Timeout] = set()
+        self.may_use_response: Callable[[], bool] = lambda: True
+        """Is called before each response is used, as `LogMark` requires."""
 
     def open(self) -> None:
         """Load the credentials and allow requests, until `close`."""
@@ -105,7 +108,12 @@ class EtcdGateway:
         )
         if response.status != 200:
             raise _decode_error(path, response.status, response.get_body())
+        self.check_response()
         return msgspec.json.decode(response.get_body(), type=response_type, strict=False)
+
+    def check_response(self) -> None:
+        if not self.may_use_response():
+            raise UnavailableError("etcd is not running")
 
     async def send_request(
         self, path: str, request: object, response: ResponseParser, timeout_seconds: float, requires_leader: bool = True

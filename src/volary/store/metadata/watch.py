@@ -90,6 +90,7 @@ async def watch_prefix(gateway: EtcdGateway, prefix: str, revision: int) -> Asyn
         while not call.done():
             await parser.has_news.wait()
             if (changes := decode_changes(parser.take_lines(), revision)).entries:
+                gateway.check_response()
                 revision = changes.revision
                 yield changes
     finally:

@@ -25,6 +25,7 @@ from volary.files import create_directory, is_data_lost, list_files, sync_direct
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
+from volary.store.etcd_proxy.log_mark import WalOffset
 from volary.store.supervisor.birth_time import read_birth_time
 from volary.store.supervisor.database import LedgerDigest, LogAnchor, check_database, check_recent_writes
 from volary.store.supervisor.messages import DirectoryState, EtcdMember
@@ -60,6 +61,8 @@ class Marker(msgspec.Struct, frozen=True, kw_only=True):
     """The last member list that etcd has applied, with learners. A cold start waits for all of them."""
     is_learner: bool = False
     """Set from a rejoin until just before the promotion is requested."""
+    run_id: str = ""
+    """Random for each start of etcd."""
 
 
 def get_directory_path(config: StoreConfig) -> Path:
@@ -89,6 +92,12 @@ class MemberDirectory:
         self._attempted_marker: Marker | None = None
         self._device_id: int | None = None
         self._lock = threading.RLock()
+
+    def get_log_end(self) -> WalOffset:
+        """Return the end of the last complete record that was read."""
+        with self._lock:
+            ends = (WalOffset(int(path.name[:16], 16), item.size) for path, item in self._log.checksums.items())
+            return max(ends, default=WalOffset())
 
     def check_volume(self) -> None:
         """Raise OSError while the volume of the first call is unmounted, since its files are then only out of reach."""

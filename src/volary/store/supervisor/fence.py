@@ -3,10 +3,20 @@
 from collections.abc import Callable, Mapping
 
 from volary.store.etcd_proxy.permit import Permit, read_clock
+from volary.store.supervisor.decisions import get_majority
 from volary.store.supervisor.directory import MemberDirectory
-from volary.store.supervisor.gate import Admit, GateDecision, Wait, decide_gate, select_known_urls
+from volary.store.supervisor.gate import (
+    Admit,
+    GateDecision,
+    LastBarrier,
+    Wait,
+    decide_gate,
+    select_continuous_peers,
+    select_known_urls,
+)
 from volary.store.supervisor.messages import Report
 from volary.store.supervisor.peers import SupervisorPeers
+from volary.store.supervisor.run_record import RunRecord
 
 RESTORE_ADVICE = 'if too few of the voters have kept their disks, see "Restore" in the manual'
 
@@ -19,6 +29,9 @@ class Fence:
     ) -> None:
         self.wait_reason: str | None = None
         """Of the last decision: whom the member waits for, and what an operator can do."""
+        self.previous_barrier: LastBarrier | None = None
+        """Of the previous process, if the log is proven to lack nothing since."""
+        self.run_record: RunRecord | None = None
         self._peers = peers
         self._directory = directory
         self._create_report = create_report
@@ -56,6 +69,9 @@ class Fence:
         if not self.is_fenced:
             self._admitted_urls, self.wait_reason = None, None
             self._deadline = max(self._deadline, self._barrier_deadline)
+            self.previous_barrier = None
+            if self.run_record is not None:
+                self.run_record.save_barrier(LastBarrier(start_time, self._peers.clock_offsets))
 
     def admit_learner(self) -> None:
         """A new etcd ID has acknowledged nothing."""
@@ -84,6 +100,12 @@ class Fence:
         if isinstance(decision, Admit) and (self.is_fenced or decision.peer_urls is None):
             self._admitted_urls = decision.peer_urls
             self._deadline = max(self._barrier_deadline, self._request_time + self._timeout)
+        elif isinstance(decision, Wait) and (barrier := self.previous_barrier) and not self._peers.refusals:
+            peer_ids = select_continuous_peers(barrier, self._peers.clock_offsets) & reports.keys()
+            deadline = barrier.start_time + self._timeout
+            if max(read_clock(), self._deadline) <= deadline and len(peer_ids) + 1 >= get_majority(len(urls)):
+                self._admitted_urls, self._deadline = frozenset(urls[key] for key in peer_ids), deadline
+                return Admit(self._admitted_urls)
         return decision
 
     def _describe_wait(self, decision: GateDecision, reports: Mapping[str, Report], urls: Mapping[str, str]) -> str:

@@ -4,7 +4,8 @@ Invariant: a member catches up before it votes. Any minority of the disks may ha
 member is *fenced* at each start and after `fence_timeout` without a quorum. It is admitted to its peers only if
 
 - the others have committed a barrier without it, so that a quorum holds every committed entry; or
-- every replica that may hold a committed entry has answered. It then reaches only the newest logs.
+- every replica that may hold a committed entry has answered. It then reaches only the newest logs; or
+- only its process has restarted, within `fence_timeout` and with a log that is proven complete. That equals a pause.
 
 No timeout overrides this, and a replica that cannot read its log has not answered. To keep a long-absent replica from
 blocking the second case, it is removed from etcd. A member leaves etcd only on the evidence of a majority.
@@ -15,7 +16,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from volary.store.supervisor.decisions import count_required_peers, get_majority, keeps_quorum
-from volary.store.supervisor.messages import DirectoryState, EtcdMember, Report
+from volary.store.supervisor.messages import ClockOffset, DirectoryState, EtcdMember, Report
 from volary.store.supervisor.wal import LogPosition
 
 
@@ -37,6 +38,30 @@ class Rejoin:
 
 
 GateDecision = Admit | Wait | Rejoin
+
+_MAX_CLOCK_DRIFT_SECONDS = 0.1
+"""Within `fence_timeout`, two clocks that are slewed by 500 ppm drift apart by 0.03 s."""
+
+
+@dataclass(frozen=True)
+class LastBarrier:
+    start_time: float
+    """Of `read_clock`."""
+    clock_offsets: dict[str, ClockOffset]
+    """By member ID, as last measured before it."""
+
+
+def select_continuous_peers(barrier: LastBarrier, clock_offsets: Mapping[str, ClockOffset]) -> set[str]:
+    """Return the peers whose clocks have kept pace with the own since `barrier`.
+
+    The clock of a VM that was reverted with its memory lags by the snapshot's age. Such a peer passes no gate itself.
+    """
+    return {
+        key
+        for key, new in clock_offsets.items()
+        if (old := barrier.clock_offsets.get(key))
+        and max(old.min_seconds, new.min_seconds) - min(old.max_seconds, new.max_seconds) <= _MAX_CLOCK_DRIFT_SECONDS
+    }
 
 
 def decide_gate(

@@ -1,6 +1,7 @@
 """What supervisors send each other, as `encode_object` bytes."""
 
 from enum import StrEnum
+from typing import NamedTuple
 
 import msgspec
 
@@ -58,13 +59,22 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The last read of the directory failed, so `directory_state`, `position` and `members` say nothing about it."""
     has_damaged_log: bool = False
     """It runs, but could not restart, and rejoins once the quorum does not need it."""
+    clock_time: float | None = None
+    """Of `read_clock`. Release 0.8.0 sends none."""
+
+
+class ClockOffset(NamedTuple):
+    """Bounds a peer's `read_clock` minus the own."""
+
+    min_seconds: float
+    max_seconds: float
 
 
 class Absence(StrEnum):
     """Why a start gate would wait for a replica."""
 
     STOPPED = "stopped"
-    """Its port is closed, or it runs no etcd and cannot read its directory. It is fenced when it returns."""
+    """Its port is closed, or it runs no etcd and cannot read its directory. It passes the gate when it returns."""
     UNREACHABLE = "unreachable"
     """It may be paused or cut off, and then votes at once if it returns within `fence_timeout`."""
 

@@ -19,6 +19,7 @@ from volary.store.etcd_proxy import peer_proxy
 from volary.store.etcd_proxy.permit import Permit
 from volary.store.supervisor.decisions import ExitCause
 from volary.store.supervisor.process import PEER_SOCKET_NAME, ChildProcess, run_process
+from volary.store.supervisor.run_record import RunRecord
 
 _TRUSTED_CERTIFICATES_NAME = "trusted.crt"
 
@@ -33,7 +34,7 @@ class PeerProxy:
 
 @contextlib.asynccontextmanager
 async def run_peer_proxy(
-    config: EtcdConfig, credentials: Credentials, socket_directory: Path
+    config: EtcdConfig, credentials: Credentials, socket_directory: Path, record: RunRecord | None
 ) -> AsyncIterator[PeerProxy]:
     """Listen until the block ends. Connections wait in the backlog until `send_permits` runs."""
     with (
@@ -47,6 +48,7 @@ async def run_peer_proxy(
             str(credentials.authority_certificate),
             str(credentials.certificate),
             str(credentials.private_key),
+            None if record is None else record.descriptor,
         )
         trusted_path = _create_tunnel_authority(socket_directory, credentials)
         variables = {
@@ -55,7 +57,8 @@ async def run_peer_proxy(
             "NO_PROXY": config.listen_client_url.removeprefix("https://"),
         }
         command = [sys.executable, "-P", "-m", peer_proxy.__name__, msgspec.json.encode(options).decode()]
-        async with run_process(command, inherited_descriptors=[listener.fileno(), tunnel_listener.fileno()]) as process:
+        descriptors = [listener.fileno(), tunnel_listener.fileno(), *([record.descriptor] if record else [])]
+        async with run_process(command, inherited_descriptors=descriptors) as process:
             yield PeerProxy(process, {"peer-trusted-ca-file": trusted_path}, variables)
 
 
@@ -69,8 +72,11 @@ def _create_tunnel_authority(directory: Path, credentials: Credentials) -> Path:
     return path
 
 
-async def send_permits(proxy: ChildProcess, create_permit: Callable[[], Permit], interval_seconds: float) -> ExitCause:
-    """Send `proxy` each change of the permit, until it has exited."""
+async def send_permits(
+    proxy: ChildProcess, etcd_process_id: int, create_permit: Callable[[], Permit], interval_seconds: float
+) -> ExitCause:
+    """Send `proxy` the process ID and then each change of the permit, until it has exited."""
+    proxy.write_line(str(etcd_process_id))
     sent_permit = None
     async with asyncio.TaskGroup() as group:
         exit_task = group.create_task(proxy.wait_for_exit())

@@ -9,8 +9,10 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import RefusalError, UnavailableError, VolaryError
 from volary.protocol.roster import Member
+from volary.store.etcd_proxy.permit import read_clock
 from volary.store.supervisor.messages import (
     Absence,
+    ClockOffset,
     EtcdMember,
     GetLedgerState,
     GetReport,
@@ -52,6 +54,8 @@ class SupervisorPeers:
         self.get_replicas = get_replicas
         self.refusals: dict[str, str] = {}
         """By peer: its answer to the last report request with `checks_requester`, if that was an error."""
+        self.clock_offsets: dict[str, ClockOffset] = {}
+        """By peer, from its last report."""
         self._call_peer = call_peer
         self._settings = settings
 
@@ -116,10 +120,15 @@ class SupervisorPeers:
     async def fetch_report(self, peer_id: str, checks_requester: bool = False) -> Report | None:
         # The peer may itself wait for a report, from the requester.
         timeout = self._settings.report_timeout * (1.5 if checks_requester else 1)
+        request_time = read_clock()
         try:
             reply = await self._send_request(peer_id, GetReport(checks_requester), timeout)
         except UnavailableError:
             reply = Reply()
+        if reply.report is not None and (peer_time := reply.report.clock_time) is not None:
+            self.clock_offsets[peer_id] = ClockOffset(peer_time - read_clock(), peer_time - request_time)
+        elif reply.report is not None:
+            self.clock_offsets.pop(peer_id, None)
         if checks_requester:
             self.refusals.pop(peer_id, None)
             if reply.error is not None:

@@ -103,7 +103,7 @@ class RunningMember:
         scrub_seconds = self._settings.checkpoint_seconds * random.uniform(*_SCRUB_INTERVAL_FACTORS)
         duties = (
             process.wait_for_exit(),
-            send_permits(proxy, self._fence.create_permit, self._settings.poll_seconds / 4),
+            send_permits(proxy, process.pid, self._fence.create_permit, self._settings.poll_seconds / 4),
             _repeat_duty(self._evaluate_gate, self._settings.poll_seconds),
             _repeat_duty(self.save_members, self._settings.poll_seconds),
             _repeat_duty(self._probe_quorum, min(stall_check_seconds, self._settings.fence_timeout / 10)),

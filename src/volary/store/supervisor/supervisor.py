@@ -5,8 +5,9 @@ import contextlib
 import itertools
 import logging
 import math
+import secrets
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping, Sequence
 
 from volary.identity.certificates import compute_fingerprint
 from volary.identity.genesis import read_initial_roster
@@ -17,7 +18,9 @@ from volary.protocol.errors import InputError, IntegrityError, RefusalError, Una
 from volary.protocol.roster import Member
 from volary.retry import Backoff
 from volary.store.config import StoreConfig
+from volary.store.etcd_proxy.log_mark import LogMark, Slot
 from volary.store.etcd_proxy.loopback import encode_peer_url
+from volary.store.etcd_proxy.permit import read_clock
 from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
@@ -63,6 +66,7 @@ from volary.store.supervisor.process import (
     run_process,
 )
 from volary.store.supervisor.rejoin import LearnerRegistration
+from volary.store.supervisor.run_record import RunRecord, create_run_record, get_record_path, read_last_barrier
 from volary.store.supervisor.running import RunningMember
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.voters import ClaimRemoval
@@ -111,6 +115,7 @@ class EtcdSupervisor:
         self._config = config.etcd
         parse_url(config.etcd.listen_peer_url)
         self._gateway = EtcdGateway(config.etcd.listen_client_url, config.credentials)
+        self._gateway.may_use_response = lambda: False
         self._peers = SupervisorPeers(member_id, get_replicas, call_peer, self._settings)
         self._member: RunningMember | None = None
         self._is_inspected = False
@@ -122,6 +127,7 @@ class EtcdSupervisor:
         self._logged_reasons: set[str] = set()
         self._announced_ids = announced_ids
         self._cluster_name = read_initial_roster(config.genesis_directory).chain_id + (f"-{epoch}" if epoch else "")
+        self.run_record_path = get_record_path(self._cluster_name, member_id)
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
         self.metadata = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
@@ -261,6 +267,7 @@ class EtcdSupervisor:
             is_failing=is_damaged and not (self._member and self._member.has_voted),
             has_io_error=self._directory.has_io_error,
             has_damaged_log=self._member is not None and self._member.log_damage is not None,
+            clock_time=read_clock(),
         )
 
     async def _pass_gate(self) -> dict[str, object]:
@@ -277,7 +284,10 @@ class EtcdSupervisor:
 
     async def _inspect_directory(self) -> None:
         self._is_inspected = False
-        await asyncio.to_thread(self._directory.inspect)
+        directory, self._fence.previous_barrier = self._directory, None
+        if await asyncio.to_thread(directory.inspect) is DirectoryState.TRUSTED:
+            barrier = read_last_barrier(self.run_record_path, directory.marker.run_id, directory.get_log_end())
+            self._fence.previous_barrier = barrier
         self._is_inspected = True
 
     async def _prepare_start(self, waited: float, registration: LearnerRegistration) -> dict[str, object]:
@@ -336,6 +346,7 @@ class EtcdSupervisor:
         self, members: Sequence[EtcdMember], reports: Mapping[str, Report], waited: float
     ) -> dict[str, object]:
         """Without a log, etcd takes the ID that the others have for its URL."""
+        self._fence.previous_barrier = None
         self._check_rejoin_delay(waited)
         if not isinstance(await self._fence.evaluate_gate(reports), Admit):
             raise UnavailableError(self._fence.wait_reason)
@@ -380,9 +391,29 @@ class EtcdSupervisor:
         logger.warning("replacing the etcd directory", extra={"directory": self._describe_directory()})
         self.rejoin_count += 1
         self._unfinished_rejoin_count += 1
-        self._failure_count = 0
+        self._failure_count, self._fence.previous_barrier = 0, None
         await asyncio.to_thread(self._directory.reset, marker)
         return build_cluster_options(InitialCluster(urls[own_url], urls.values(), is_new=False), self._cluster_name)
+
+    @contextlib.asynccontextmanager
+    async def _record_run(self) -> AsyncIterator[RunRecord | None]:
+        await asyncio.to_thread(self._directory.write_checkpoint, run_id=(run_id := secrets.token_hex(16)))
+        log_end = await asyncio.to_thread(self._directory.get_log_end)
+        with create_run_record(self.run_record_path, run_id, log_end) as self._fence.run_record:
+            if self._fence.run_record is not None:
+                self._fence.run_record.save_barrier(self._fence.previous_barrier)
+            yield self._fence.run_record
+
+    @contextlib.contextmanager
+    def _mark_responses(self, record: RunRecord | None, process_id: int) -> Iterator[None]:
+        mark = None if record is None else LogMark(record.descriptor, Slot.REPLICA, process_id)
+        self._gateway.may_use_response = mark.record_offset if mark else lambda: True
+        try:
+            yield
+        finally:
+            self._gateway.may_use_response = lambda: False
+            if mark is not None:
+                mark.close()
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(
@@ -390,7 +421,8 @@ class EtcdSupervisor:
         )
         with create_socket_directory(self._directory.path) as socket_directory:
             async with (
-                run_peer_proxy(self._config, self._credentials, socket_directory) as proxy,
+                self._record_run() as record,
+                run_peer_proxy(self._config, self._credentials, socket_directory, record) as proxy,
                 run_process(
                     build_command(self._binary, self._options | start_options | proxy.etcd_options),
                     socket_directory,
@@ -399,7 +431,8 @@ class EtcdSupervisor:
             ):
                 self._member, self.pid, self._gate_reason = member, process.pid, None
                 self._logged_reasons.clear()
-                cause = await member.supervise(process, proxy.process, self._stall_count)
+                with self._mark_responses(record, process.pid):
+                    cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
             self._stall_count = 0
             # A voter that had lost its quorum was removed as silent, and not ahead of a revocation.
