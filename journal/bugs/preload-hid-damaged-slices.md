@@ -9,3 +9,4 @@
 **Fix.** A node preloads only if K is at least 32, since a smaller buffer gains nothing by it. The test is unchanged.
 
 **Still open.** With a larger K, such damage waits for the scrub, as damage after the step always did. Reading each buffer again after its commit would find it, for twice the verification.
+`test_a_step_notices_damage_of_the_disk_after_the_preload` is expected to fail.

@@ -1,4 +1,4 @@
-# The documented disk size had no margin, and a full disk stops commits (partly fixed)
+# The documented disk size had no margin, and a full disk stopped commits
 
 **Found by** an independent tester of the limits (a model), by calculation. The manual allowed 25 GB at 50M parameters. Buffers of 480 updates need 25 to 26 GB, and those of the full-size run, which averaged 548, need 27 to 29 GB.
 
@@ -6,7 +6,11 @@
 
 **Fix.** The manual now gives the worst case: 33 versions of 1,200 updates of 1.11 MB, and 8.5 GB for the rest, or 55 GB with a margin.
 
-**Not fixed.** On a smaller volume, commits stop until an operator adds space or lowers `update_versions`. Deleting committed updates early was not tried. Audits and the repair of other replicas
-take each of the last `update_versions` versions as present, so the replicas would first need an agreed lower bound.
+On a smaller volume, a full replica deletes the updates of its oldest versions, one version at a time, until it has space. Only audits read those. It does so only while the replicas that are
+reachable and not full are fewer than a majority, and only if its committed updates could end the shortage. So one small disk, or another program's files, cost no copy.
 
-**Test.** `test_committed_updates_do_not_keep_a_full_replica_from_accepting_new_ones` is expected to fail.
+No agreed bound was needed, as first assumed. An audit already reports a version without updates as not retained. A replica does not repair what it has deleted, and fetches other updates newest first, until it is full.
+
+**Cost.** Those versions cannot be audited, unless a larger replica has them. Each deletion waits for the next retention pass, up to 3 s. A restart forgets the deletions, so the replica may fetch some updates again.
+
+**Tests.** The last three of `tests/store/test_full_disk.py`.

@@ -140,12 +140,13 @@ def test_a_quick_read_gives_each_node_2_seconds_and_then_skips_it(loop):
         assert loop.time() == 3 * 2
 
 
-def create_sharded_step(monkeypatch, storage, compute_version):
+def create_sharded_step(monkeypatch, storage, compute_version, refresh_time=math.inf, reconnection_time=-math.inf):
     """Return a function that runs an attempt of a step, and one that tells whether the nodes get another."""
     monkeypatch.setattr(StepDriver, "_compute_version", compute_version)
     monkeypatch.setattr(sharded_step, "is_sliced", lambda _: True)
     pending = {"update": SimpleNamespace(header="header")}
     ledger = SimpleNamespace(view=SimpleNamespace(pending=pending), changed=Notifier())
+    ledger.refresh_time, ledger.reconnection_time = refresh_time, reconnection_time
     blobs = SimpleNamespace(storage=storage, directory=SimpleNamespace(select_missing=lambda _, names: set(names)))
     driver = InlineDriver(None, storage.calls, copy_message=lambda message, _: message)
     step = sharded_step.ShardedStep(blobs, ledger, create_membership(3), lambda: asyncio.sleep(0, driver))
@@ -164,6 +165,20 @@ def test_nodes_that_never_compute_fail_the_step_after_15_seconds_and_are_left_ou
     assert not storage.can_compute_step
     advance_time(loop, 0.2)
     assert storage.can_compute_step
+
+
+@pytest.mark.parametrize(
+    "ledger_times", [{"refresh_time": 5}, {"reconnection_time": 10}], ids=["cut_off", "reconnected"]
+)
+def test_a_replica_that_lost_its_quorum_during_a_step_blames_no_node(loop, monkeypatch, ledger_times):
+    storage = create_ready_nodes(3)
+    storage.calls.call_node = lambda *_: asyncio.sleep(0.5, StepProgress(1, [], []))
+    run_step, _ = create_sharded_step(
+        monkeypatch, storage, lambda driver, request, step: step.run_round(b"input"), **ledger_times
+    )
+    with pytest.raises(UnavailableError, match="no two storage nodes agreed"):
+        loop.run_until_complete(run_step())
+    assert not storage.stalled_ids
 
 
 def test_all_attempts_of_a_step_on_the_nodes_share_30_seconds(loop, monkeypatch):

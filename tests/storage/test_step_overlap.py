@@ -2,17 +2,29 @@
 
 import asyncio
 import functools
+import shutil
 import signal
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.storage.test_distributed_step import commit_on_nodes, intercept_step
-from tests.support.cluster import wait_until
+from tests.support.cluster import Cluster, wait_until
 from tests.support.storage import ShardedCluster
+from volary.aggregator.recomputation import list_entries
+from volary.identity.pem import load_authority
+from volary.identity.provisioning import MemberSpec, provision_member
 from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import SealedBuffer
+from volary.protocol.roster import Role
 from volary.storage import step_sessions
+from volary.storage.slice_log import SliceLog
 from volary.storage.step_process import Preload, StepChild
+from volary.store.blobs.payload_log import get_segment_path
 from volary.store.commit import sharded_step, step_driver
 
 pytestmark = pytest.mark.integration
@@ -110,6 +122,61 @@ async def test_a_false_header_fails_the_attempt_and_not_the_replica(tmp_path, mo
     async with ShardedCluster(tmp_path, 3) as cluster:
         await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
     assert any("FalseEntryError" in getattr(record, "error", "") for record in caplog.records)
+
+
+async def test_a_false_entry_does_not_end_the_process_of_the_local_step(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions()
+        replica = cluster.replicas[0]
+        manifest = decode_object(*replica.chain.get_manifests(1, 1), Manifest)
+        record = decode_object(await replica.blobs.read_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
+        entries = list(list_entries(record))
+        entries = (replace(entries[0], trainer=entries[1].trainer), replace(entries[1], trainer=entries[0].trainer))
+        child = await replica.step_process.start()
+        with pytest.raises(UnavailableError, match="is listed for"):
+            await replica.step_process.run_step(SealedBuffer(manifest.parent, manifest.seal, entries))
+        assert await replica.step_process.start() is child
+
+
+async def test_a_restarted_driver_has_the_credentials_with_which_its_replica_started(tmp_path, monkeypatch):
+    monkeypatch.setattr(sharded_step.ShardedStep, "__init__", INITIALIZE_STEP)
+    calls = []
+    async with ShardedCluster(tmp_path, 3) as cluster:
+
+        async def record_call(call, progress):
+            calls.append(call)
+            return progress
+
+        for node in cluster.nodes.values():
+            intercept_step(node, record_call)
+        authority = load_authority(cluster.consortium.directory)
+        renewed, _ = provision_member(
+            tmp_path / "renewed", authority, MemberSpec(cluster.replica_ids[0], Role.REPLICA, cluster.urls[0])
+        )
+        for name in ("certificate", "private_key"):
+            shutil.copyfile(getattr(renewed, name), getattr(cluster.configs[0].credentials, name))
+        step = cluster.replicas[0].sharded_step
+        await step.prepare_driver()
+        await step.close()
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+        assert calls
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/preload-hid-damaged-slices.md")
+async def test_a_step_notices_damage_of_the_disk_after_the_preload(tmp_path, preloaded_ids, monkeypatch):
+    monkeypatch.setattr(SliceLog, "scrub_records", AsyncMock())
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
+        await wait_until(lambda: len(preloaded_ids) >= 6)
+        log = cluster.nodes[0].log
+        [(_, location)] = log.locate_records(update_ids[0], -1)
+        with get_segment_path(log.directory, location.segment).open("r+b") as file:
+            file.seek(location.offset)
+            file.write(bytes(location.size))
+        update_ids.append(await cluster.submit_update(cluster.trainer_ids[2]))
+        await cluster.wait_for_outcomes(update_ids)
+        if not log._records.corrupt_record_count:
+            pytest.fail("the node still counts the damaged record as a copy")
 
 
 async def test_a_version_commits_after_the_driver_process_was_killed_within_its_step(tmp_path, monkeypatch):

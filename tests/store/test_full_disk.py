@@ -276,7 +276,6 @@ def test_ballast_is_released_only_by_a_start_on_a_full_volume(tmp_path, monkeypa
     assert not path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retained-updates-fill-the-disk.md")
 async def test_committed_updates_do_not_keep_a_full_replica_from_accepting_new_ones(tmp_path, monkeypatch):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(3)
@@ -287,3 +286,46 @@ async def test_committed_updates_do_not_keep_a_full_replica_from_accepting_new_o
         monkeypatch.setattr(BlobDirectory, "get_free_bytes", lambda _: free_bytes - len(payloads.list_locations()))
         await replica.collector.collect_payloads()
         assert not replica.blobs.directory.is_full()
+
+
+@pytest.fixture
+def update_capacities(monkeypatch):
+    """By blob directory: the number of updates with which its volume is full. Each counts as one byte."""
+    counts, get_free_bytes = {}, BlobDirectory.get_free_bytes
+
+    def get_simulated_free_bytes(self):
+        if self.root not in counts:
+            return get_free_bytes(self)
+        return self._min_free_bytes + counts[self.root] - 1 - len(self.payloads.list_locations())
+
+    monkeypatch.setattr(BlobDirectory, "get_free_bytes", get_simulated_free_bytes)
+    return counts
+
+
+async def test_commits_continue_on_disks_that_hold_only_a_few_versions_of_updates(tmp_path, update_capacities):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions()
+        directories = [replica.blobs.directory for replica in cluster.replicas.values()]
+        buffer_size = cluster.replicas[0].ledger.view.roster.parameters.buffer_size
+        update_capacities.update({directory.root: 3 * buffer_size + 1 for directory in directories})
+        assert (await cluster.commit_versions(8)).head.version == 9
+        assert sum(replica.collector.last_evicted_version > 0 for replica in cluster.replicas.values()) >= 2
+        assert all(replica.collector.last_evicted_version < 9 for replica in cluster.replicas.values())
+        await wait_until(lambda: sum(item.get_health().state == "ready" for item in cluster.replicas.values()) >= 2)
+
+
+@pytest.mark.parametrize(("full_count", "capacity"), [(1, 1), (3, -(10**7))], ids=["minority", "other_files"])
+async def test_updates_stay_if_their_deletion_is_needless_or_useless(tmp_path, update_capacities, full_count, capacity):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions(2)
+        replica, payloads = cluster.replicas[0], cluster.replicas[0].blobs.directory.payloads
+        await wait_until(lambda: len(replica.peers.list_reachable_peers()) == 2 and payloads.list_update_ids())
+        update_ids = payloads.list_update_ids()
+        update_capacities.update(
+            {cluster.replicas[index].blobs.directory.root: capacity for index in range(full_count)}
+        )
+        await wait_until(
+            lambda: [item.state for item in replica.list_replica_health()].count("disk_full") == full_count
+        )
+        await replica.collector.collect_payloads()
+        assert update_ids <= payloads.list_update_ids()

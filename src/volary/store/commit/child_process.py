@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self, TypeVar
 
@@ -47,14 +48,14 @@ class ChildProcess:
         """Of the calls that have not returned an answer."""
 
     @classmethod
-    async def start(cls, module: str, *arguments: str) -> Self:
+    async def start(cls, module: str, *arguments: str, pass_fds: Sequence[int] = ()) -> Self:
         channel, child_channel = socket.socketpair()
         with child_channel, contextlib.ExitStack() as stack:
             stack.enter_context(channel)
             descriptor, command = child_channel.fileno(), (sys.executable, "-P", "-m", module, *arguments)
             environment = _ALLOCATOR_SETTINGS | dict(os.environ)
             process = await asyncio.create_subprocess_exec(
-                *command, stdin=descriptor, stdout=descriptor, env=environment
+                *command, stdin=descriptor, stdout=descriptor, env=environment, pass_fds=pass_fds
             )
             stack.pop_all()
         return cls(process, channel)

@@ -15,6 +15,7 @@ from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.update import UpdateHeader, decode_envelope
 from volary.store.commit.child_process import ChildProcess
+from volary.store.commit.publisher import MAX_VIEW_AGE_SECONDS
 from volary.store.commit.step_driver import (
     Answer,
     BlobQuery,
@@ -90,7 +91,7 @@ class ShardedStep:
         """
         if buffer.seal != self._seal:
             self._seal, self._remaining_seconds = buffer.seal, STEP_TIMEOUT
-        end_time = time.monotonic() + self._remaining_seconds
+        end_time = (start_time := time.monotonic()) + self._remaining_seconds
         try:
             async with asyncio.timeout(self._remaining_seconds + DRIVER_GRACE_SECONDS):
                 known_headers = {name: entry.header for name, entry in self._ledger.view.pending.items()}
@@ -101,8 +102,11 @@ class ShardedStep:
             raise UnavailableError(f"the step driver failed: {type(error).__name__}") from error
         finally:
             self._remaining_seconds = end_time - time.monotonic()
-        for node_id in response.stalled_ids:
-            self._storage.record_step_stall(node_id)
+        # A replica that was paused or cut off may have asked for a committed version, which no node computes.
+        is_connected = time.monotonic() - self._ledger.refresh_time < MAX_VIEW_AGE_SECONDS
+        if is_connected and self._ledger.reconnection_time < start_time:
+            for node_id in response.stalled_ids:
+                self._storage.record_step_stall(node_id)
         if response.result is None:
             raise UnavailableError(response.error)
         return response.result

@@ -8,6 +8,7 @@ and may send queries before that. None from the replica ends the step early.
 import asyncio
 import contextlib
 import itertools
+import os
 import queue
 import sys
 from collections.abc import Callable, Mapping, Sequence
@@ -201,11 +202,23 @@ class StepDriver:
         return answer.data
 
 
-async def start_driver(
-    blob_directory: Path, thread_count: int, chain_id: str, credentials: Credentials
-) -> ChildProcess:
-    paths = credentials.authority_certificate, credentials.certificate, credentials.private_key
-    return await ChildProcess.start(__name__, *map(str, (blob_directory, thread_count, chain_id, *paths)))
+class DriverLauncher:
+    """Each driver gets the credentials of the replica's start. The roster may not list renewed files yet."""
+
+    def __init__(self, blob_directory: Path, thread_count: int, chain_id: str, credentials: Credentials) -> None:
+        self._arguments = str(blob_directory), str(thread_count), chain_id
+        paths = credentials.authority_certificate, credentials.certificate, credentials.private_key
+        self._contents = [path.read_bytes() for path in paths]
+
+    async def start_driver(self) -> ChildProcess:
+        with contextlib.ExitStack() as stack:
+            descriptors = []
+            for content in self._contents:
+                file = stack.enter_context(open(os.memfd_create("credentials"), "wb", buffering=0))
+                file.write(content)
+                descriptors.append(file.fileno())
+            paths = (f"/proc/self/fd/{descriptor}" for descriptor in descriptors)
+            return await ChildProcess.start(__name__, *self._arguments, *paths, pass_fds=descriptors)
 
 
 async def _serve_replica(blob_directory: str, thread_count: str, chain_id: str, *credential_paths: str) -> NoReturn:

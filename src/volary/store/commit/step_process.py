@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from volary.aggregation.step import StepResult
-from volary.aggregator.worker import compute_version
+from volary.aggregator.worker import FalseEntryError, compute_version
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import UnavailableError
@@ -108,7 +108,7 @@ def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepRes
         return StepResponse(asyncio.run(compute_version(request.buffer, read_blobs, thread_count)))
     except _MissingBlobsError as error:
         return StepResponse(missing_blobs=error.args)
-    except UnavailableError as error:
+    except (UnavailableError, FalseEntryError) as error:
         return StepResponse(error=str(error))
 
 

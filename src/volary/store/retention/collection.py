@@ -3,9 +3,14 @@
 Invariant: a payload is deleted only after its outcome is committed and past retention, or once no submit that wrote
 this copy can enter the inbox, even through a transaction that timed out and lands late. A later roster may admit the
 update again; that submit writes a new copy, which is kept.
+
+Retention ends early for the oldest versions while full disks stop commits, since the head would never expire them.
 """
 
 import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason
@@ -18,11 +23,23 @@ from volary.store.peers.replication import ReplicatedBlobs
 _FINAL_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
 """They hold for as long as the roster does."""
 
+logger = logging.getLogger(__name__)
+
 
 class PayloadCollector:
     def __init__(
-        self, retained_version_count: int, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, blobs: ReplicatedBlobs
+        self,
+        retained_version_count: int,
+        ledger: Ledger,
+        chain: ChainIndex,
+        outcomes: Outcomes,
+        blobs: ReplicatedBlobs,
+        is_store_full: Callable[[], bool] = bool,
     ) -> None:
+        """`is_store_full` tells whether, with this replica, too many are full for a majority to store an update."""
+        self.last_evicted_version = 0
+        """The payloads up to this version were deleted for lack of space, and are not repaired."""
+        self._is_store_full = is_store_full
         self._retained_version_count = retained_version_count
         self._ledger = ledger
         self._chain = chain
@@ -49,6 +66,22 @@ class PayloadCollector:
         suspect_ids, self._unreferenced_ids = unreferenced_ids & self._unreferenced_ids, unreferenced_ids
         dead_records = {name: locations[name] for name in suspect_ids if await self._is_dead(name)}
         await asyncio.to_thread(payloads.delete_records, dead_records)
+        if self._blobs.directory.is_full() and self._is_store_full():
+            await self._evict_oldest_versions()
+
+    async def _evict_oldest_versions(self) -> None:
+        """Delete nothing unless that can end the shortage, which may have another cause."""
+        directory, ids_by_version, size = self._blobs.directory, defaultdict[int, list[str]](list), 0
+        for update_id, version in self._outcome_versions.items():
+            if location := directory.payloads.find_location(update_id):
+                ids_by_version[version].append(update_id)
+                size += location.size
+        for version in () if directory.is_full(size) else sorted(ids_by_version):
+            logger.warning("the disks are full; deleting the updates of a retained version", extra={"version": version})
+            self.last_evicted_version = version
+            await self._blobs.delete_locally(BlobKind.UPDATE, ids_by_version[version])
+            if not directory.is_full():
+                return
 
     async def _is_dead(self, update_id: str) -> bool:
         envelope = await self._blobs.read_locally(BlobKind.UPDATE, update_id)

@@ -27,7 +27,7 @@ from volary.store.commit.publisher import Publisher
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler, rank_replicas
 from volary.store.commit.sharded_step import ShardedStep
-from volary.store.commit.step_driver import start_driver
+from volary.store.commit.step_driver import DriverLauncher
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
@@ -196,7 +196,12 @@ class Replica:
         )
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.chain_repair = ChainRepair(ledger, chain, blobs)
-        self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)
+        self.collector = PayloadCollector(
+            config.retention.update_versions, ledger, chain, self.outcomes, blobs, self._is_store_full
+        )
+        self.retained_payloads = RetainedPayloads(
+            config.retention.update_versions, chain, blobs, lambda: self.collector.last_evicted_version
+        )
         self.scrubber = Scrubber(chain, blobs, self.chain_repair)
         self.inventory_checker = InventoryChecker(
             self.archive, self.chain_repair, self.retained_payloads, self.repair, self.scrubber, self.segment_repair
@@ -212,13 +217,14 @@ class Replica:
             list_retained_ranges=self.archive.list_required_ranges,
             update_version_count=config.retention.update_versions,
         )
-        self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.slice_maintenance = SliceMaintenance(
             config.retention.update_versions, ledger, chain, self.storage, self._is_slice_repairer
         )
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
-        driver_settings = blobs.directory.root, config.step_thread_count, self.signer.chain_id, config.credentials
-        self.sharded_step = ShardedStep(blobs, ledger, self.membership, lambda: start_driver(*driver_settings))
+        launcher = DriverLauncher(
+            blobs.directory.root, config.step_thread_count, self.signer.chain_id, config.credentials
+        )
+        self.sharded_step = ShardedStep(blobs, ledger, self.membership, launcher.start_driver)
         self.committer = Committer(
             ledger,
             chain,
@@ -329,6 +335,10 @@ class Replica:
     @property
     def is_disk_full(self) -> bool:
         return self.free_disk_bytes < self.config.min_free_disk_bytes or self.archive.lacks_space_for_rollback
+
+    def _is_store_full(self) -> bool:
+        peer_states = [self.peers.get_health(peer).state for peer in self.peers.list_reachable_peers()]
+        return len(peer_states) - peer_states.count("disk_full") < self.membership.majority_size
 
     def is_slow(self) -> bool:
         return self.member_id in select_slow_replicas(self.list_replica_health())
