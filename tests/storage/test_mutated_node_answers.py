@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import struct
 from types import SimpleNamespace
 
 import pytest
@@ -14,6 +15,7 @@ from tests.support.storage import ShardedCluster
 from volary.protocol import storage as messages
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
+from volary.store.shards.interim_answers import MAX_INTERIM_COUNT
 from volary.store.shards.inventories import _Follower
 from volary.store.shards.rounds import Rounds
 
@@ -27,7 +29,7 @@ PATHS = (messages.BUNDLES_PATH, messages.INVENTORY_PATH, messages.READS_PATH, me
 @pytest.fixture
 async def store(tmp_path, monkeypatch):
     """`store.true_bodies` has node 0's longest answer at each path, while version 1 was committed and recomputed."""
-    # The lying server replaces whole bodies, so the inventory must not be streamed.
+    # The lying server cannot record a stream, so the tests assemble streams from single answers.
     monkeypatch.setattr(
         "volary.store.shards.inventories.InventoryQuery", lambda *fields: messages.InventoryQuery(*fields[:-1], False)
     )
@@ -54,6 +56,23 @@ async def store(tmp_path, monkeypatch):
             )
             yield SimpleNamespace(cluster=cluster, liar=liar, storage=storage, masks=masks, true_bodies=true_bodies)
             assert not any(task.done() for task in (*cluster._tasks.values(), *cluster._node_tasks.values()))
+
+
+def list_streams(true_body, mutations):
+    """Return responses with each mutation as an interim answer, with one cut at each part, and with too many."""
+
+    def frame_answer(body):
+        return struct.pack("<xI", len(body)) + body
+
+    interim = frame_answer(true_body)
+    stream = interim * 2 + true_body
+    return [
+        *(interim + frame_answer(body) + true_body for body in mutations),
+        *(stream[:size] for size in (1, 5, 6, len(interim), len(interim) + 3, 2 * len(interim), len(stream) - 1)),
+        interim * (MAX_INTERIM_COUNT + 1) + true_body,
+        b"\0\xff\xff\xff\xff" + true_body,
+        stream,
+    ]
 
 
 async def test_mutated_answer_changes_no_result(store):
@@ -101,6 +120,9 @@ async def test_mutated_answer_changes_no_result(store):
         messages.INVENTORY_PATH: check_inventory,
     }
     lies = {path: list_mutations(body, rng) for path, body in sorted(store.true_bodies.items())}
+    lies[messages.INVENTORY_PATH] += list_streams(
+        store.true_bodies[messages.INVENTORY_PATH], lies[messages.INVENTORY_PATH]
+    )
     for path, check_result in checks.items():
         for lie in (ENDLESS, *lies[path], store.true_bodies[path]):
             liar.lies = {path: lie}

@@ -74,6 +74,8 @@ class InventoryQuery(msgspec.Struct, frozen=True):
     """Certificates in the roster that a lost roster has revoked."""
     max_count: PositiveCount | None = None
     """Of the answer's `masks`."""
+    recalled_ids: frozenset[Hash] = frozenset()
+    """Updates that the replica needs and may have released. The node reports them again, which cancels each release."""
     accepts_interim_answers: bool = False
     """The node then reports changes as they occur, for up to STREAM_SECONDS (store/shards/interim_answers.py)."""
 

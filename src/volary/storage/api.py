@@ -218,8 +218,10 @@ class SliceApi:
         query, log = await read_object(request, InventoryQuery, _MAX_QUERY_BYTES), self.log
         self.denials.record_report(caller.member_id, query.denied_fingerprints)
         if query.log_id != log.log_id:
+            log.cancel_releases(caller.member_id)
             return _create_response(self._describe_changes(0, query.max_count))
         await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
+        log.report_updates(query.recalled_ids)
         changes = await self._wait_for_changes(query.cursor, query.max_count)
         if not (query.accepts_interim_answers and changes.masks):
             return _create_response(changes)

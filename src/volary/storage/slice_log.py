@@ -14,7 +14,7 @@ import mmap
 import operator
 import secrets
 import struct
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeAlias
@@ -241,6 +241,16 @@ class SliceLog:
         if locations:
             await asyncio.to_thread(self._records.delete_records, locations)
 
+    def cancel_releases(self, replica_id: str) -> None:
+        """For a replica that reads the whole inventory again, and so counts these copies again."""
+        for entry in self._entries.values():
+            entry.releaser_ids.discard(replica_id)
+
+    def report_updates(self, update_ids: Set[str]) -> None:
+        """List them as changed, which cancels their releases."""
+        for update_id in self._entries.keys() & update_ids:
+            self._replace_entry(update_id, (entry := self._entries[update_id]).record_masks, entry.unreadable_masks)
+
     def locate_records(self, update_id: str, mask: int) -> Records:
         names = (_get_record_name(update_id, item) for item in self._list_record_masks(update_id, mask))
         return [(name, location) for name in names if (location := self._records.find_location(name))]
@@ -290,8 +300,12 @@ class SliceLog:
         readable_masks = tuple(sorted(masks[name] for name in masks.keys() - missing_names))
         unreadable_masks = tuple(sorted(masks[name] for name in missing_names if self._records.find_location(name)))
         entry = self._entries.get(update_id, _Entry((), 0))
-        if added_mask is None and (readable_masks, unreadable_masks) == (entry.record_masks, entry.unreadable_masks):
-            return
+        if added_mask is not None or (readable_masks, unreadable_masks) != (entry.record_masks, entry.unreadable_masks):
+            self._replace_entry(update_id, readable_masks, unreadable_masks)
+
+    def _replace_entry(
+        self, update_id: str, readable_masks: tuple[int, ...], unreadable_masks: tuple[int, ...]
+    ) -> None:
         self.cursor += 1
         self._entries.pop(update_id, None)
         self._entries[update_id] = _Entry(readable_masks, self.cursor, unreadable_masks)

@@ -5,12 +5,14 @@ Messages on its standard input and output are stored objects behind a length pre
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
 import socket
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from threadpoolctl import threadpool_limits
@@ -21,6 +23,12 @@ from volary.protocol.encoding import append_object, decode_object
 
 T = TypeVar("T")
 
+SAMPLE_SECONDS = 1.0
+MAX_IDLE_SAMPLE_COUNT = 15
+"""A child that has not answered, and used no CPU time in this many samples, is stopped or blocked."""
+
+_CPU_TIMES = slice(11, 13)
+"""`utime` and `stime` among the fields of /proc/PID/stat that follow the name."""
 _LENGTH_SIZE = 4
 _ALLOCATOR_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**29)}
 """Makes glibc keep a step's memory for the next one. Fresh pages cost a fifth of its time (journal/step-speed.md)."""
@@ -81,11 +89,26 @@ class ChildProcess:
         await self._process.wait()
 
     async def call(self, message: object, response_type: type[T]) -> T:
-        """Raise OSError if the process has exited. Concurrent calls are answered in their order."""
+        """Raise OSError if the process has exited or hangs. Concurrent calls are answered in their order."""
         self._call_count += 1
-        data = await asyncio.wrap_future(self._executor.submit(self._exchange, _encode_message(message)))
+        watchdog = asyncio.create_task(self._kill_if_hung())
+        try:
+            data = await asyncio.wrap_future(self._executor.submit(self._exchange, _encode_message(message)))
+        finally:
+            watchdog.cancel()
         self._call_count -= 1
         return decode_object(data, response_type)
+
+    async def _kill_if_hung(self) -> None:
+        """Samples are counted instead of seconds, so a pause of both processes is no hang."""
+        idle_count, cpu_times = 0, None
+        with contextlib.suppress(OSError):
+            while idle_count < MAX_IDLE_SAMPLE_COUNT:
+                await asyncio.sleep(SAMPLE_SECONDS)
+                fields = Path(f"/proc/{self._process.pid}/stat").read_text().rpartition(")")[2].split()
+                idle_count, cpu_times = idle_count + 1 if fields[_CPU_TIMES] == cpu_times else 0, fields[_CPU_TIMES]
+            logging.getLogger(__name__).warning("killing a child process that uses no CPU time and does not answer")
+            self._process.kill()
 
     def post_message(self, message: object) -> None:
         """For a child whose messages are no answers to calls. `receive_message` reports a failure."""

@@ -23,7 +23,7 @@ from volary.store.config import StoreConfig
 from volary.store.ledger.membership import EpochEndedError
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME
 from volary.store.recovery.installation import check_can_serve, leave_ended_epoch
-from volary.store.server.bootstrap import get_founding_record_path, save_founding_record
+from volary.store.server.bootstrap import check_mount_point, get_founding_record_path, save_founding_record
 from volary.store.server.endpoints import create_application
 from volary.store.server.replica import Replica
 from volary.store.server.tasks import ReplicaTasks
@@ -58,6 +58,8 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
         raise InputError(
             f"{config.data_directory} holds no store: restore it, or run `volary store init` for a new one"
         )
+    if config.etcd is not None:
+        check_mount_point(config)
     raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(config.data_directory, "data_directory"))

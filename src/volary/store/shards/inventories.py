@@ -4,13 +4,14 @@ While the inventory changes, the response stays open and reports each write, so 
 
 Invariant: a replica removes an update from its holdings before it releases it. A node deletes only what a majority
 of the replicas has released, so no majority can acknowledge an update by copies that are deleted.
+The others may still acknowledge it, so the holdings prove its absence only after `confirm_holdings`.
 """
 
 import asyncio
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from volary.concurrency import cancel_tasks
@@ -40,6 +41,7 @@ class _Follower:
     log_id: str = ""
     cursor: int = 0
     releases: list[tuple[str, int]] = field(default_factory=list)
+    recalled_ids: frozenset[str] = frozenset()
     state: str = "starting"
     free_disk_bytes: int | None = None
     is_gateway_stalled: bool = False
@@ -60,6 +62,8 @@ class Inventories:
         self._calls = calls
         self._holdings = holdings
         self._followers: dict[str, _Follower] = {}
+        self._failure_count = 0
+        """Of polls. A failed one drops its recalls."""
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
         """Each with its condition. Waking every task for every answer would cost more than the answers."""
@@ -121,6 +125,12 @@ class Inventories:
             for follower in map(self._followers.__getitem__, self._holdings.remove_update(update_id)):
                 follower.releases.append((update_id, follower.cursor))
 
+    def recall_updates(self, update_ids: Collection[str]) -> None:
+        """Have the next polls report these updates, although this replica may have released them."""
+        for node_id, follower in self._followers.items():
+            if follower.state != "unreachable":
+                follower.recalled_ids |= {name for name in update_ids if not self._holdings.get_mask(node_id, name)}
+
     async def wait_until(self, condition: Callable[[], bool], timeout: float) -> bool:
         """Evaluate `condition` after each answer. Return False on timeout."""
         deadline = time.monotonic() + timeout
@@ -156,6 +166,12 @@ class Inventories:
         )
         return not select_outdated() and not self.select_nodes("unreachable")
 
+    async def confirm_holdings(self, update_ids: Collection[str]) -> bool:
+        """Return whether every node has just reported all that it holds of these updates."""
+        failure_count = self._failure_count
+        self.recall_updates(update_ids)
+        return await self.refresh() and self._failure_count == failure_count
+
     async def _follow_node(self, node_id: str, follower: _Follower) -> None:
         while True:
             start_time, interval, follower.entry_count = time.monotonic(), _MIN_POLL_SECONDS, 0
@@ -165,6 +181,7 @@ class Inventories:
                 if follower.state != "unreachable":
                     logger.info("storage node is unreachable", extra={"node": node_id, "error": str(error)})
                 follower.state, follower.poll_time, interval = "unreachable", start_time, _RETRY_SECONDS
+                self._failure_count += 1
                 self._wake_waiters()
             interval = max(interval, _SECONDS_PER_ENTRY * follower.entry_count)
             await asyncio.sleep(start_time + interval - time.monotonic())
@@ -179,7 +196,10 @@ class Inventories:
             self._wake_waiters()
 
         releases, denied_fingerprints = follower.releases[:PAGE_SIZE], self._membership.denied_fingerprints
-        query = InventoryQuery(follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE, True)
+        recalled_ids, follower.recalled_ids = follower.recalled_ids, frozenset()
+        query = InventoryQuery(
+            follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE, recalled_ids, True
+        )
         # A node of release 0.8.0 ignores `max_count`.
         max_size = _MAX_ENTRY_BYTES * max(2 * PAGE_SIZE, len(self._membership.roster.members) * self._version_count)
         changes = await self._calls.call_node(

@@ -139,6 +139,7 @@ class StorageNodes:
             return not unread_ids
 
         await self.inventories.refresh(are_all_readable)
+        self.inventories.recall_updates(unread_ids)
 
     async def select_absent(self, update_ids: Collection[str]) -> set[str]:
         """Return the updates with a slice that is on no node, if each node has just stated all that it holds."""
@@ -146,7 +147,7 @@ class StorageNodes:
             return set()
         if not self._membership.storage_nodes:
             return set(update_ids)
-        if not await self.inventories.refresh() or self.inventories.select_incomplete_nodes():
+        if not await self.inventories.confirm_holdings(update_ids) or self.inventories.select_incomplete_nodes():
             return set()
         return set(self.holdings.find_sourceless_slices(update_ids))
 
