@@ -123,7 +123,7 @@ class ChainPacks:
     def _read_file(self, file: str, offset: int = 0, size: int = -1) -> bytes | None:
         """Return None if `file` is unreadable, and no bytes if it does not exist."""
         try:
-            with open(f"{self._directory}/{file}", "rb", buffering=0) as stream:
+            with open(f"{self._directory}/{file}", "rb") as stream:  # A raw read stops short before a bad block.
                 stream.seek(offset)
                 return stream.read(size)
         except OSError as error:

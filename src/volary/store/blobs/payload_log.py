@@ -55,6 +55,14 @@ def get_segment_path(directory: Path, segment: int) -> Path:
     return directory / f"{segment}.log"
 
 
+def _read_range(descriptor: int, size: int, offset: int) -> bytes:
+    """Return fewer bytes only at the end of the file. A read before a bad block is short, and the next one fails."""
+    data = b""
+    while len(data) < size and (part := os.pread(descriptor, size - len(data), offset + len(data))):
+        data += part
+    return data
+
+
 def read_envelope_into(
     directory: Path,
     update_id: str,
@@ -66,7 +74,9 @@ def read_envelope_into(
     """Fill `target`, which has `location.size` bytes. Return False if the record is gone, corrupt or unreadable."""
     try:
         with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
-            os.preadv(file.fileno(), [target], location.offset)
+            view, size = memoryview(target), 0  # As in `_read_range`, without a copy.
+            while size < len(view) and (count := os.preadv(file.fileno(), [view[size:]], location.offset + size)):
+                size += count
         verify_record(update_id, target)
     except IntegrityError:
         return False
@@ -127,7 +137,7 @@ class PayloadLog:
         """Follow the lengths up to the first damaged header, and search the bytes after it."""
         with self._get_path(segment).open("rb", buffering=0) as file:
             offset, file_size = self._scan_offsets[segment] + _HEADER_SIZE, os.fstat(file.fileno()).st_size
-            while len(header := os.pread(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)) == _HEADER_SIZE:
+            while len(header := _read_range(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)) == _HEADER_SIZE:
                 _, update_id, size = _FIELDS.unpack_from(header)
                 if header != _encode_header(update_id, size):
                     file.seek(start := offset - _HEADER_SIZE)
@@ -253,7 +263,7 @@ class PayloadLog:
             return b""
         try:
             with self._get_path(location.segment).open("rb", buffering=0) as file:
-                return os.pread(file.fileno(), min(size, location.size), location.offset)
+                return _read_range(file.fileno(), min(size, location.size), location.offset)
         except OSError as error:
             if not is_absence_proven(error):
                 raise
@@ -288,7 +298,7 @@ class PayloadLog:
         """Append `envelope` again if a scan would miss it. After an OSError, the next read tries again."""
         with contextlib.suppress(OSError):
             with self._get_path(location.segment).open("rb", buffering=0) as file:
-                header = os.pread(file.fileno(), _HEADER_SIZE, location.offset - _HEADER_SIZE)
+                header = _read_range(file.fileno(), _HEADER_SIZE, location.offset - _HEADER_SIZE)
             if header != _encode_header(bytes.fromhex(update_id), location.size):
                 logger.warning("rewriting a payload whose header is corrupt", extra={"update_id": update_id})
                 with self._index_lock:
