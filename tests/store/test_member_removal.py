@@ -1,12 +1,14 @@
 """A member leaves etcd, or gives up its log, only on a majority's evidence. A removal costs no fault tolerance."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster, block_peer_connections, revert_directory
 from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import UnavailableError
 from volary.retry import retry_operation
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.messages import (
@@ -52,9 +54,19 @@ async def test_member_that_only_the_leader_cannot_reach_stays_admitted(tmp_path)
         follower, other = (replica for replica in cluster if replica is not leader)
         block_peer_connections(follower, leader)
         fence = follower.supervisor._fence
-        await wait_until(lambda: fence._deadline > fence._barrier_deadline + 1 or fence.is_fenced)
+
+        async def check_under_leader(condition):
+            """On busy cores, `other` can win an election. The follower would then commit barriers."""
+            if other.supervisor.is_leader:
+                with contextlib.suppress(UnavailableError):
+                    await other.supervisor.transfer_leadership(leader.member_id)
+            return condition()
+
+        await wait_until(
+            lambda: check_under_leader(lambda: fence._deadline > fence._barrier_deadline + 1 or fence.is_fenced)
+        )
         assert not fence.is_fenced
-        await wait_until(lambda: fence.is_fenced)
+        await wait_until(lambda: check_under_leader(lambda: fence.is_fenced))
         await leader.kill()
         await other.put("saved")
 

@@ -88,13 +88,14 @@ class SupervisedReplica:
         self.is_silent = False
         """If true, this replica's supervisor answers no request."""
         self._cluster = cluster
-        self._task = None
+        self._task = self._run_record_path = None
 
     def start(self, skips_gate=False):
         """With `skips_gate` it acts like plain etcd, or like a VM that was reverted with its memory."""
         self.supervisor = EtcdSupervisor(
             self.config, self.member_id, lambda: self.roster, self._call_peer, self._cluster.settings
         )
+        self._run_record_path = self.supervisor.run_record_path
         if skips_gate:
             create_fence = self.supervisor._create_fence
             self.supervisor._create_fence = lambda: _open_fence(create_fence())
@@ -116,7 +117,7 @@ class SupervisedReplica:
         with contextlib.suppress(asyncio.CancelledError):
             await task
         if not keeps_memory:
-            self.supervisor.run_record_path.unlink(missing_ok=True)
+            self._run_record_path.unlink(missing_ok=True)
 
     def wipe(self):
         shutil.rmtree(self.config.data_directory)

@@ -44,8 +44,9 @@ class RunRecord:
         os.pwrite(self.descriptor, data.ljust(_SIZE - SLOTS_SIZE), SLOTS_SIZE)
 
 
-def get_record_path(cluster_name: str, member_id: str) -> Path:
-    return SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(f"{cluster_name} {member_id}".encode())[:32])
+def get_record_path(member_key: bytes) -> Path:
+    """`member_key` identifies the member among those of all stores."""
+    return SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(member_key)[:32])
 
 
 def read_last_barrier(path: Path, run_id: str, log_end: WalOffset) -> LastBarrier | None:

@@ -126,8 +126,9 @@ class EtcdSupervisor:
         self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
         self._announced_ids = announced_ids
-        self._cluster_name = read_initial_roster(config.genesis_directory).chain_id + (f"-{epoch}" if epoch else "")
-        self.run_record_path = get_record_path(self._cluster_name, member_id)
+        initial_roster = read_initial_roster(config.genesis_directory)
+        self._cluster_name = initial_roster.chain_id + (f"-{epoch}" if epoch else "")
+        self.run_record_path = get_record_path(encode_object((initial_roster, epoch, member_id)))
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
         self.metadata = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
