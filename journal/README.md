@@ -103,6 +103,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Comparing with Flower and APPFL](peers.md)
 - [The whole consortium at 50M parameters](full-scale-run.md)
 - [Full-size runs](full-size-runs.md)
+- [Faults at full size, after the speed work](full-size-faults.md)
 - [What the fixes of release 0.7.0 cost](cost-of-the-fixes.md)
 
 ## The SDK

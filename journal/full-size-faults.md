@@ -5,3 +5,45 @@
 With default settings and a fresh seed, do 1,200 trainers of 50M parameters keep promises 1, 2, 3 and 5 at peak load through wiped disks, a half-cut storage node, `volary rollback`
 with its default timeout, and a power loss at every replica and storage node? Release 0.8.0 did not: its first commit came 67 s after the last restart, and its rollback took 40 s.
 The trainers need 1.3 TB of memory, so one machine cannot answer it. `full_size_faults.toml` needs about 100 GB for its trainers alone, and has never run.
+
+## 1,200 trainers
+
+`scenarios/full_size.toml` with seed 40733, 630 s and the faults below, on 104 virtual machines: replicas and the observer with 8 cores, storage nodes with 6, and 92 for the banks with 4 cores, 16 GB and 13 to 15 trainers.
+Round trips were 60 ms to the banks and 30 ms within the store, through a tunnel on the same cores. The replicas' and nodes' data was on volumes that drop unsynced writes at a power loss. One run.
+
+**Promises 1, 2, 3 and 5 held** for 159,441 acknowledged updates in 311 versions. The model held 80% of central from 36 s and 90% from 71 s, and ended at 0.718 against a central 0.715. No alarm was raised.
+
+| Time | Fault | Longest commit gap | Release 0.8.0, on another seed |
+|---|---|---|---|
+| 51 s | One replica is wiped. It is `ready` after 13 s | 1.7 s | 4.6 s; 19 s |
+| 96 s | Two storage nodes are wiped, and down for 45 s. Their copies take 7 s | 4.0 s | 7.1 s; 69 s |
+| 223 s | One storage node cannot reach the replicas for 45 s | 5.1 s | Stopped all training, on one machine |
+| 348 s | Power loss at all eleven servers. Ten start by 375 s, the fifth replica at 388 s | 65 s: 42 s from the majority's start, and **24.5 s from the last** | 67 s from the last |
+| 426 s | `volary rollback` with its default timeout returns after 5.6 s | 8.1 s | 40 s until its seal |
+| 490 s | etcd's leader is killed | 2.9 s | Not injected |
+| 520 s | One storage node cannot reach the other nodes for 29 s; 120 trainers are killed | 3.0 s | |
+
+After the power loss, the replicas voted 6 to 10 s after the last start and served 3 to 5 s later. The storage nodes served after another 9 s, and the first step took 6 s. Two steps then ran on the replicas, and all later ones on the nodes.
+The minute from 440 s merged 164 updates a second, against 209 in the minute before the outage. The submit interval was growing to its sustained length during that time, and 44 trainers had ended.
+
+**The run exited with 1, for my placement of the trainers.** At the rollback, the kernel ended 44 trainers on the 24 machines that had 15 each. A trainer takes 0.85 GB while it reads earlier versions through
+[undo logs](evaluation-cost.md), and the documents allowed 1.1 GB. A rollback turns those versions into files, and the next evaluation loads two whole tables, at every trainer at once: the peak was 1.48 GB, as in release 0.8.0 at every evaluation.
+The documents now give that figure. Closing the undo logs instead of copying them would save one of the three copies at the price of rebuilding each reference, and was not built.
+
+**One aggregator verified only 108 of 303 versions,** at a quarter of one core, so the audit exited with 3. It waited for round trips, not for its link.
+
+The first `volary rollback`, at 293 s, failed before it connected: the command imported every other command's module, and these machines had no pyarrow. It now imports only its own. The second call ran the same command with that module.
+
+## `full_size_faults.toml`
+
+Seed 58211 on 12 machines of 4 and 6 cores, with round trips of 60 ms to the banks, and a power loss at all five replicas at 568 s. **It passed:** no violation, fault error or unexpected exit in 538 versions.
+The longest gap with a running majority was 5.0 s. The slowest recoveries were 42 s for two wiped replicas under a request flood, and 29 s for two corrupt blobs. The model ended at 92% of central.
+Sign flippers kept 0.26 of their weight among these 60 trainers, against 0.02 among 1,200.
+
+## `standin.toml`, all 20 minutes
+
+| Seed | Exit status | Holds 80% | AUPRC: peak; end; central | Longest gap | Acknowledgement p99 |
+|---|---|---|---|---|---|
+| 83117 | 0 | 47 s | 0.80; 0.775; 0.804 | 19 s | 4.4 s |
+
+Other work shared the 32 cores, above all during the start.
