@@ -17,6 +17,7 @@ from volary.cli.main import COMMAND_MODULES, create_app
 from volary.configuration import load_config, save_config
 from volary.fraud.records.loader import DataConfig
 from volary.identity.roster import parse_url
+from volary.operations.creation import create_consortium
 from volary.protocol.errors import InputError
 from volary.store.config import StoreConfig
 
@@ -40,6 +41,12 @@ def create_replicas(run_volary):
 
 def test_every_command_imports_only_its_own_module():
     assert get_command(create_app()).commands.keys() == COMMAND_MODULES.keys()
+
+
+def test_create_refuses_a_mount_point(tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "is_mount", lambda path: path == tmp_path)
+    with pytest.raises(InputError, match="mount point"):
+        create_consortium(tmp_path, None, [], None)
 
 
 def test_version_option_prints_the_release(run_volary):

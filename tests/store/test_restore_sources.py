@@ -25,7 +25,6 @@ from tests.support.retention import ModelCluster, create_retention
 from volary.identity.signatures import Verifier
 from volary.operations.audit import AuditScope, audit_store
 from volary.operations.backup_audit import audit_backup
-from volary.protocol.errors import RefusalError
 from volary.protocol.update import compute_update_id
 
 pytestmark = pytest.mark.integration
@@ -101,10 +100,11 @@ async def test_old_record_that_is_on_no_disk_costs_no_later_version(tmp_path, re
         assert audit.findings == [] and "the records of version 2" in audit.warnings[0]
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="an audit reads every record")
 async def test_audit_continues_after_a_record_that_a_restore_gave_up(tmp_path):
     async with ModelCluster(tmp_path, RETENTION) as cluster:
         await cluster.advance_head(5)
         await lose_files(cluster, [list_blob_paths(cluster, 2)["record"]])
         epoch = (await restore_store(cluster, max_version=5)).epoch
-        assert (await audit_store(cluster.admin, AuditScope(()))).head_version == epoch
+        report = await audit_store(cluster.admin, AuditScope(()))
+        assert (report.head_version, report.verdict) == (epoch, "failed")
+        assert [(item.code, item.version) for item in report.findings] == [("record_missing", 2)]

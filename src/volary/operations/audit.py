@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from volary.aggregator.recomputation import find_rollback_mismatch, read_remote_blobs
+from volary.aggregator.recomputation import find_rollback_mismatch
 from volary.client.heads import VerifiedHead
 from volary.client.lineage import is_version_in_chain
 from volary.client.store_client import StoreClient
@@ -35,7 +35,7 @@ from volary.operations.version_coverage import UnverifiedRange, VersionCoverage
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import IntegrityError, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, UpdateState
 from volary.protocol.roster import Role, Roster, Signed, decode_roster
 from volary.protocol.version_ranges import VersionRanges, format_ranges, subtract_ranges
@@ -44,7 +44,8 @@ from volary.store.segments.encoding import unpack_block
 OVERLAP_VERSION_COUNT = 1024
 """At least this many of the newest versions are checked again by the next audit."""
 _PAGE_SIZE = 128
-_UNRELIABLE_CODES = (FindingCode.CHAIN_BROKEN, FindingCode.ROSTER_INVALID)
+_CONCURRENT_REQUEST_COUNT = 8
+_UNRELIABLE_CODES = (FindingCode.CHAIN_BROKEN, FindingCode.ROSTER_INVALID, FindingCode.RECORD_MISSING)
 """One replica's answers can cause them, so no position is saved after one."""
 
 
@@ -254,20 +255,24 @@ async def _check_page(
     manifests, findings = [decode_object(encoded, Manifest) for encoded in page], []
     if not report.are_records_checked:
         versions = [manifest.version for manifest in manifests]
-        for encoded, updates in zip(page, await map_concurrently(client.get_version_updates, versions, 8), strict=True):
+        listed_updates = await map_concurrently(client.get_version_updates, versions, _CONCURRENT_REQUEST_COUNT)
+        for encoded, updates in zip(page, listed_updates, strict=True):
             findings += checker.check_redacted_version(encoded, updates, rosters)
             report.merged_count += len(updates.merged_ids)
             report.rejected_count += len(updates.rejected_ids)
         return findings
-    for encoded, data in zip(page, await _fetch_records(client, manifests), strict=True):
-        record = decode_object(data, VersionRecord)
+    for encoded, manifest, data in zip(page, manifests, await _fetch_records(client, manifests), strict=True):
+        if data is None:
+            message = f"no replica serves its record, {manifest.record_hash}, so its outcomes are not checked"
+            findings.append(Finding(FindingCode.RECORD_MISSING, manifest.version, message))
+        record = VersionRecord((), ()) if data is None else decode_object(data, VersionRecord)
         findings += checker.check_version(encoded, record, rosters)
         report.merged_count += len(record.merged)
         report.rejected_count += len(record.rejected)
     return findings
 
 
-async def _fetch_records(client: StoreClient, manifests: Sequence[Manifest]) -> list[bytes]:
+async def _fetch_records(client: StoreClient, manifests: Sequence[Manifest]) -> list[bytes | None]:
     """Archived records come in compressed blocks. Each record is identified by its hash, wherever it came from."""
     records: dict[str, bytes] = {}
     for manifest in manifests:
@@ -278,8 +283,16 @@ async def _fetch_records(client: StoreClient, manifests: Sequence[Manifest]) -> 
             if manifest.record_hash not in records:
                 break
     names = list({manifest.record_hash for manifest in manifests} - records.keys())
-    records |= zip(names, await read_remote_blobs(client, BlobKind.CHAIN, names), strict=True)
-    return [records[manifest.record_hash] for manifest in manifests]
+
+    async def fetch_record(name: str) -> None:
+        try:
+            records[name] = await client.get_blob(BlobKind.CHAIN, name)
+        except RefusalError as error:
+            if error.reason is not Reason.NOT_FOUND:
+                raise
+
+    await map_concurrently(fetch_record, names, _CONCURRENT_REQUEST_COUNT)
+    return [records.get(manifest.record_hash) for manifest in manifests]
 
 
 async def _check_acknowledgement(

@@ -35,6 +35,7 @@ class FindingCode(StrEnum):
     NOT_VERIFIED = "not_verified"
     UNRECOVERABLE = "unrecoverable"
     UNDER_REPLICATED = "under_replicated"
+    RECORD_MISSING = "record_missing"
     UPDATE_LOST = "update_lost"
 
 

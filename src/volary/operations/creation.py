@@ -54,6 +54,8 @@ def create_consortium(
     """
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"{directory} is not empty; an existing consortium is never overwritten")
+    if directory.is_mount():
+        raise InputError(f"{directory} is a mount point, which cannot be replaced in one step; name a directory in it")
     authority = create_authority()
     create_directory(directory.absolute().parent)
     with tempfile.TemporaryDirectory(dir=directory.absolute().parent) as temporary_directory:

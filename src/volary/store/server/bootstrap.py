@@ -11,8 +11,10 @@ from pathlib import Path
 
 from volary.files import create_directory, write_file_atomically
 from volary.identity.genesis import read_initial_roster
+from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
+from volary.store.blobs.directory import BlobDirectory
 from volary.store.config import StoreConfig
 from volary.store.supervisor.directory import get_directory_path
 
@@ -21,8 +23,24 @@ logger = logging.getLogger(__name__)
 
 def get_founding_record_path(config: StoreConfig) -> Path:
     """Successors share the key, so each chain has its own file."""
-    roster_hash = compute_hash(encode_object(read_initial_roster(config.genesis_directory)))
-    return config.credentials.private_key.with_suffix(".founded") / roster_hash[:16]
+    return config.credentials.private_key.with_suffix(".founded") / _compute_first_roster_hash(config)[:16]
+
+
+def _compute_first_roster_hash(config: StoreConfig) -> str:
+    return compute_hash(encode_object(read_initial_roster(config.genesis_directory)))
+
+
+def check_chain(config: StoreConfig) -> None:
+    """Raise InputError if `data_directory` holds another chain. A replica saves its first roster at each start."""
+    if (root := config.data_directory / "blobs").is_dir():
+        directory = BlobDirectory(root)
+        with contextlib.closing(directory.packs):
+            is_roster_absent = directory.is_absent(BlobKind.CHAIN, _compute_first_roster_hash(config))
+        if is_roster_absent and directory.list_names(BlobKind.CHAIN):
+            raise InputError(
+                f"data_directory {config.data_directory} holds another chain than that of genesis_directory "
+                f"{config.genesis_directory}: name a new directory"
+            )
 
 
 def check_mount_point(config: StoreConfig) -> None:

@@ -23,7 +23,7 @@ from volary.store.config import StoreConfig
 from volary.store.ledger.membership import EpochEndedError
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME
 from volary.store.recovery.installation import check_can_serve, leave_ended_epoch
-from volary.store.server.bootstrap import check_mount_point, get_founding_record_path, save_founding_record
+from volary.store.server.bootstrap import check_chain, check_mount_point, get_founding_record_path, save_founding_record
 from volary.store.server.endpoints import create_application
 from volary.store.server.replica import Replica
 from volary.store.server.tasks import ReplicaTasks
@@ -39,6 +39,7 @@ def initialize_store(config: StoreConfig) -> bool:
     read_genesis_directory(config.genesis_directory)
     with lock_directory(config.data_directory, "data_directory"):
         check_can_serve(config.data_directory)
+        check_chain(config)
         if config.etcd is None:
             (config.data_directory / SQLITE_FILE_NAME).touch(mode=0o600)
         elif get_founding_record_path(config).exists():
