@@ -32,7 +32,8 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | | `first_retained_version` | Hint | A version that it hides stays unverified in the verdict. An aggregator takes the lowest of two |
 | | A member's own report | Checked | Two replicas agree |
 | Redacted list of updates | All | Open | The audit of a trainer or observer says that it has not checked them |
-| Rollback request | The new version | Checked | By two replicas, unless only one is reachable. The command then waits for that version's manifest |
+| Pin list | All | Certified | With a nonce. After a false `not_found`, the request is unsigned, and so has no effect |
+| Rollback request | The new version | Checked | It is within 1,024 versions of the head, and two replicas agree, unless only one is reachable. The command then waits for that version's manifest |
 | Pin, unpin, reset, roster change | Success | Checked | The certified state must show it |
 | Evaluation receipt | Alarm, best version | Open | Only the trainer's log and `holdout.json` show them |
 | Status | Evaluation, pins, `mismatched_versions` | Certified | In `status`, `dashboard` and `follow`, while a quorum answers |

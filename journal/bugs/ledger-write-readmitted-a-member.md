@@ -13,7 +13,7 @@ admin's next change overwrites the false value. The certificates of a commit and
 The saved roster of `Membership` could not be the anchor: a restarting replica takes it from a peer before it has a quorum, so it may never have been committed.
 If every replica has lost a roster in between, a known admin's signature suffices, or the replica could never catch up.
 
-**Not fixed.** Pins and rollbacks. A proof for each unpin leaves honest replicas with different pins for good if one of them skips a revision, or runs 0.8.0, and then no state can be certified.
+**Not fixed here** ([later fix](ledger-write-changed-pins.md)). Pins and rollbacks. A proof for each unpin leaves honest replicas with different pins for good if one of them skips a revision, or runs 0.8.0, and then no state can be certified.
 It needs an admin's numbered signature on the whole list, and a switch once every replica checks it. The seal can also still declare payloads lost.
 
 **Cost.** One small file write for each roster change.

@@ -43,6 +43,7 @@ ALLOWED_ROLES = {
     ("GET", "/v1/roster"): ALL_ROLES,
     ("PUT", "/v1/roster"): {Role.ADMIN},
     ("PUT", "/v1/lost-rosters"): ALL_ROLES,
+    ("GET", "/v1/pins"): {Role.ADMIN},
     ("PUT", "/v1/pins/0"): {Role.ADMIN},
     ("DELETE", "/v1/pins/0"): {Role.ADMIN},
     ("POST", "/v1/rollbacks"): {Role.ADMIN},

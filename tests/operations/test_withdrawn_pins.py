@@ -39,7 +39,8 @@ def write_recovery(cluster, min_version, has_loss=True):
             database.execute(query, (zlib.crc32(data), key.encode()))
     for name in ("ledger", "verified_head"):
         (directory / name).unlink()
-    (directory / "verified_evaluation").unlink(missing_ok=True)
+    for name in ("verified_evaluation", "verified_changes"):
+        (directory / name).unlink(missing_ok=True)
     cluster.call(cluster.start_replicas(0))
 
 

@@ -6,7 +6,9 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.retention import ModelCluster, create_retention
+from tests.support.trainers import sign_as_admin
 from volary.operations.rollback import roll_back
+from volary.protocol.admin_changes import PinList, RollbackApproval
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import RollbackRequest
@@ -73,7 +75,7 @@ async def test_retained_version_with_one_copy_waits_for_the_repair(tmp_path, mon
         await cluster.restore_version(cluster.admin, 1)
 
 
-@pytest.mark.parametrize("transaction_name", ["replace_pins", "seal_rollback"])
+@pytest.mark.parametrize("transaction_name", ["change_pin", "seal_rollback"])
 async def test_version_that_expires_at_the_peers_after_the_count_is_refused(tmp_path, monkeypatch, transaction_name):
     async with ModelCluster(tmp_path, LOW_RETENTION, replica_count=3) as cluster:
         await cluster.restart_replica(0, HIGH_RETENTION)
@@ -94,8 +96,8 @@ async def test_version_that_expires_at_the_peers_after_the_count_is_refused(tmp_
 
         async def attempt_request():
             with contextlib.suppress(UnavailableError):
-                if transaction_name == "replace_pins":
-                    await replica.archive.pin_version(1)
+                if transaction_name == "change_pin":
+                    await replica.archive.pin_version(1, sign_as_admin(cluster, PinList(0, 1, (1,))))
                 else:
                     rollbacks = Rollbacks(
                         ledger,
@@ -104,7 +106,8 @@ async def test_version_that_expires_at_the_peers_after_the_count_is_refused(tmp_
                         replica.evaluations.prepare_rollback,
                         replica.list_replica_health,
                     )
-                    await rollbacks.seal_rollback(RollbackRequest(1, 3), cluster.admin_id)
+                    approval = sign_as_admin(cluster, RollbackApproval(1, 3))
+                    await rollbacks.seal_rollback(RollbackRequest(1, 3, approval), cluster.admin_id)
                 return True
             return False
 

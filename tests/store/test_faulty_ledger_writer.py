@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
-from tests.support.trainers import revoke_member
+from tests.support.trainers import revoke_member, sign_as_admin
 from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Rollback
@@ -23,7 +23,7 @@ from volary.protocol.roster import Signature
 from volary.protocol.statements import StepStatement
 from volary.protocol.update import UpdateStatement, compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
-from volary.store.ledger.view import CUT_AT_OWN_REVISION, PINS_KEY, ROSTER_KEY, LedgerHead, StepCertificate
+from volary.store.ledger.view import CUT_AT_OWN_REVISION, LOSSES_KEY, ROSTER_KEY, LedgerHead, Loss, StepCertificate
 from volary.store.metadata.interface import Transaction
 from volary.store.peers.replication import BlobDestroyedError
 from volary.store.submit import payload_repair
@@ -50,10 +50,6 @@ async def store_chain_blob(adversary, value):
     data = encode_object(value)
     await adversary.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
     return compute_hash(data)
-
-
-def sign_as_admin(cluster, roster):
-    return Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
 
 
 async def write_key(adversary, key, value):
@@ -250,20 +246,33 @@ async def test_roster_that_is_withheld_from_its_verification_is_not_adopted(clus
     assert replica.membership.hash == replica.ledger.view.roster_hash == true_hash
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no admin signs the pins")
-async def test_pin_is_not_removed_through_the_ledger(cluster, adversary):
-    await (await cluster.connect(cluster.admin_id, 1)).pin_version(1)
-    await write_key(adversary, PINS_KEY, [])
-    assert (await cluster.replicas[1].ledger.refresh()).pins == (1,)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no admin signs a rollback")
-async def test_rollback_that_no_admin_requested_is_not_signed(cluster, adversary, monkeypatch):
+async def test_payload_that_a_replica_declares_lost_is_merged(cluster, adversary, monkeypatch):
     for replica in cluster.replicas.values():
-        monkeypatch.setattr(replica.ledger, "commit_version", AsyncMock(return_value=False))
-    replica, manifest = cluster.replicas[1], cluster.head.manifest
-    rollback = Rollback(1, manifest.record_hash, "0" * 64, cluster.admin_id)
-    await adversary.write_ledger(seal=replace(manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, rollback=rollback))
-    buffer = (await replica.ledger.refresh()).get_sealed_buffer()
-    with pytest.raises(UnavailableError):
-        await replica.chain_verifier.verify_buffer(buffer)
+        monkeypatch.setattr(replica.committer, "seal_buffer", AsyncMock())
+    update_ids = []
+    for trainer in cluster.trainer_ids[:3]:
+        acknowledgement = await (await cluster.connect(trainer)).submit_update(*cluster.create_update(trainer, 2, 1))
+        update_ids.append(acknowledgement.update_id)
+    adversary.replace_method("scheduler._is_due", lambda *_: False)
+    seal = replace(cluster.head.manifest.seal, version=2, cut=CUT_AT_OWN_REVISION)
+    await adversary.write_ledger(seal=replace(seal, unavailable_ids=tuple(update_ids[1:])))
+    await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
+    admin = await cluster.connect(cluster.admin_id, 1)
+    assert {(await admin.get_outcome(update_id)).state for update_id in update_ids} == {UpdateState.MERGED}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a destroyed payload counts towards K")
+async def test_invented_updates_do_not_fill_a_buffer(cluster, adversary, monkeypatch):
+    monkeypatch.setattr(payload_repair, "REUPLOAD_GRACE_SECONDS", 0.5)
+    client = await cluster.connect(trainer := cluster.trainer_ids[3])
+    update_id = (await client.submit_update(*cluster.create_update(trainer, 1, 1))).update_id
+    headers = [cluster.create_update(other, 2, 1)[0] for other in cluster.trainer_ids[:2]]
+    await adversary.write_ledger(updates=[(compute_update_id(header), header) for header in headers])
+    await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
+    assert (await client.get_outcome(update_id)).state is not UpdateState.MERGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody signs the lost numbers")
+async def test_version_is_not_withdrawn_through_the_ledger(cluster, adversary):
+    await write_key(adversary, LOSSES_KEY, [Loss(0, 1, 1)])
+    assert not (await cluster.replicas[1].ledger.refresh()).is_version_lost(1)

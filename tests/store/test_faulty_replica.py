@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
+from tests.support.trainers import sign_as_admin
 from volary.client import store_client
 from volary.client.download import download_version
 from volary.client.transport import Request, StallError, Transport
@@ -20,6 +21,7 @@ from volary.identity.quorum import verify_model_certificate
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
+from volary.protocol.admin_changes import PinList, RollbackApproval
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -303,10 +305,11 @@ async def test_admin_change_is_not_confirmed_while_only_etcd_has_a_quorum(cluste
     roster, signed = await admin.get_roster()
     roster = replace(roster, number=1, parent=compute_roster_hash(signed))
     signed = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
+    rollback = RollbackRequest(0, 1, sign_as_admin(cluster, RollbackApproval(0, 1)))
     request = {
-        "pin": Request("PUT", "/v1/pins/1"),
+        "pin": Request("PUT", "/v1/pins/1", msgspec.json.encode(sign_as_admin(cluster, PinList(0, 1, (1,))))),
         "unpin": Request("DELETE", "/v1/pins/1"),
-        "rollback": Request("POST", "/v1/rollbacks", msgspec.json.encode(RollbackRequest(0, 1))),
+        "rollback": Request("POST", "/v1/rollbacks", msgspec.json.encode(rollback)),
         "roster": Request("PUT", "/v1/roster", msgspec.json.encode(signed)),
     }[change]
     context = create_client_context(cluster.consortium.credentials[cluster.admin_id])

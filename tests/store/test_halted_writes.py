@@ -55,7 +55,7 @@ async def test_every_writing_route_is_refused(halted_cluster):
 async def test_request_that_began_before_the_halt_cannot_write(halted_cluster):
     replica = halted_cluster.replicas[0]
     for write in (
-        lambda: replica.ledger.replace_pins([]),
+        lambda: replica.ledger.change_pin(1, False),
         lambda: replica.ledger.replace_evaluation(b"", b""),
         lambda: replica.ledger.replace_verification_report(AGGREGATOR_ID, replica.signer.sign(0)),
     ):

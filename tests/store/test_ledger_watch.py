@@ -89,8 +89,8 @@ async def test_reads_are_current_while_the_watch_is_silent(watched_ledger):
     for pin, read_view in enumerate((ledger.refresh, lambda: ledger.refresh(barrier=False), ledger.refresh_locally)):
         await write_pins(feed.metadata, pin)
         assert (await read_view()).pins == (pin,)
-    assert await ledger.replace_pins([7])
-    assert ledger.view.pins == (7,)
+    assert await ledger.change_pin(7, True)
+    assert ledger.view.pins == (2, 7)
 
 
 async def test_a_late_event_does_not_undo_a_read(watched_ledger):

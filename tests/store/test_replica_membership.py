@@ -230,7 +230,7 @@ async def test_second_replica_that_never_ran_can_be_revoked(tmp_path, is_restart
             await cluster.stop_replica(0)
             await cluster.start_replicas(0)
             with pytest.raises(UnavailableError, match="has not yet joined"):
-                await cluster.replicas[0].ledger.replace_pins([])
+                await cluster.replicas[0].ledger.change_pin(1, True)
         await edit_roster(cluster, lambda roster: revoke_members(roster, ["new/replica"]), replica_index=0)
         await cluster.commit_versions()
 

@@ -80,3 +80,7 @@ async def roll_back(cluster, version):
     while head_version < rollback_version:
         head_version = (await admin.poll_head(head_version, 10)).head.version
     return rollback_version
+
+
+def sign_as_admin(cluster, value):
+    return Signer(cluster.consortium.credentials[cluster.admin_id]).sign(value)

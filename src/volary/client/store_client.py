@@ -53,6 +53,7 @@ from volary.identity.expiry import ExpiryMonitor
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
+from volary.protocol.admin_changes import RollbackApproval
 from volary.protocol.attribution import VersionUpdates
 from volary.protocol.blobs import UPDATE_BATCHES_PATH, BlobKind, verify_blob
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
@@ -78,6 +79,7 @@ from volary.protocol.statements import (
     ModelCertificate,
     ModelStatement,
     OutcomeStatement,
+    PinsStatement,
     ReportsStatement,
     StateStatement,
 )
@@ -94,7 +96,7 @@ from volary.protocol.version_ranges import VersionRanges
 from volary.retry import SYSTEM_RANDOM
 
 T = TypeVar("T")
-Fresh = TypeVar("Fresh", OutcomeStatement, StateStatement)
+Fresh = TypeVar("Fresh", OutcomeStatement, PinsStatement, StateStatement)
 
 POLL_SECONDS = 5.0
 """A paused replica hides a new head for this long plus the stall timeout."""
@@ -615,18 +617,30 @@ class StoreClient:
         return roster_hash is not None
 
     async def pin_version(self, version: int) -> None:
-        async def is_pinned(state: StateStatement) -> bool:
-            return version in (0, *state.pins)
-
-        await self._apply_change(
-            _create_request("PUT", f"/v1/pins/{version}", wait_seconds=_SLOW_CALL_SECONDS), is_pinned
-        )
+        await self._change_pin(version, is_pinned=True)
 
     async def unpin_version(self, version: int) -> None:
-        async def is_unpinned(state: StateStatement) -> bool:
-            return version not in state.pins
+        await self._change_pin(version, is_pinned=False)
 
-        await self._apply_change(_create_request("DELETE", f"/v1/pins/{version}"), is_unpinned)
+    async def _change_pin(self, version: int, is_pinned: bool) -> None:
+        """Each attempt signs the successor of the current list, since another admin may have changed that."""
+
+        async def create_request(url: str) -> Request:
+            body = None
+            try:
+                pin_list = (await self._read_fresh_statement(url, "/v1/pins", PinsStatement)).pin_list
+                if version and (version in pin_list.pins) != is_pinned:
+                    pin_list = pin_list.create_successor(version, is_pinned)
+                body = msgspec.json.encode(self._signer.sign(pin_list, self.verifier.chain_id))
+            except RefusalError as error:
+                if error.reason is not Reason.NOT_FOUND:  # The store is still being upgraded from release 0.8.0.
+                    raise
+            return _create_request("PUT" if is_pinned else "DELETE", f"/v1/pins/{version}", body, _SLOW_CALL_SECONDS)
+
+        async def is_applied(state: StateStatement) -> bool:
+            return version == 0 or (version in state.pins) == is_pinned
+
+        await self._apply_change(create_request, is_applied)
 
     async def send_evaluation_report(self, report: Signed) -> EvaluationReceipt:
         return await self._call_json(
@@ -696,10 +710,17 @@ class StoreClient:
 
         The first one rebuilds that model. For the second, the request is a retry.
         """
+        if self.verifier.chain_id is None:  # The signature covers it.
+            await self.get_roster()
+        approval = RollbackApproval(request.version, request.head_version)
+        request = msgspec.structs.replace(request, approval=self._signer.sign(approval, self.verifier.chain_id))
         message = _create_request("POST", "/v1/rollbacks", msgspec.json.encode(request), 4 * _SLOW_CALL_SECONDS)
 
         async def attempt(url: str, stall_timeout: float) -> int:
-            return decode_json(await self._transport.send_request(url, message, stall_timeout), int)
+            version = decode_json(await self._transport.send_request(url, message, stall_timeout), int)
+            if not approval.is_valid_for(version):
+                raise IntegrityError(f"a rollback at head_version {request.head_version} cannot be version {version}")
+            return version
 
         return await self.replicas.call_confirmed(attempt, self.timeout, is_write=True)
 
@@ -757,10 +778,15 @@ class StoreClient:
             raise IntegrityError("the certificate is not that of the verification reports")
         return msgspec.structs.replace(response, lost_versions=statement.lost_versions)
 
-    async def _apply_change(self, request: Request, is_applied: Callable[[StateStatement], Awaitable[bool]]) -> None:
-        """Send an admin's idempotent `request` to one replica after another, until a quorum confirms its effect."""
+    async def _apply_change(
+        self,
+        change: Request | Callable[[str], Awaitable[Request]],
+        is_applied: Callable[[StateStatement], Awaitable[bool]],
+    ) -> None:
+        """Send an admin's idempotent `change` to one replica after another, until a quorum confirms its effect."""
 
         async def attempt(url: str, stall_timeout: float) -> None:
+            request = change if isinstance(change, Request) else await change(url)
             await self._transport.send_request(url, request, stall_timeout)
             if not await is_applied(await self._read_state(url)):
                 raise UnavailableError(f"a quorum of the replicas does not confirm {request.method} {request.path}")

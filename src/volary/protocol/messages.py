@@ -204,6 +204,8 @@ class RollbackRequest(msgspec.Struct, frozen=True):
     version: Count
     head_version: Count
     """As the admin saw it. If a later version already restores `version`, the request is a retry."""
+    approval: Signed | None = None
+    """The admin's `RollbackApproval`. `StoreClient` adds it."""
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True):

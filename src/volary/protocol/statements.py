@@ -6,6 +6,7 @@ A statement that can become false has a client's nonce, which proves that it was
 
 import msgspec
 
+from volary.protocol.admin_changes import PinList
 from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import Count, Hash
 from volary.protocol.evaluation import EvaluationStatus
@@ -66,6 +67,14 @@ class StateStatement(msgspec.Struct, frozen=True, tag=True):
     @property
     def best_version(self) -> int | None:
         return self.evaluation.best.version if self.evaluation.best else None
+
+
+class PinsStatement(msgspec.Struct, frozen=True, tag=True):
+    """The list whose successor an admin signs."""
+
+    epoch: int
+    nonce: Nonce
+    pin_list: PinList
 
 
 class ReportsStatement(msgspec.Struct, frozen=True, tag=True):

@@ -201,6 +201,8 @@ class Committer:
         view = self._ledger.view
         is_current = buffer.seal.roster_hash == view.roster_hash
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
+        if await self._readmit_found_payloads(buffer):
+            return
         update_ids = list_required_updates(buffer, roster)
         for attempt_index in range(_MAX_SHARDED_ATTEMPTS + _MAX_STEP_ATTEMPTS):
             is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and self._sharded_step.is_preferred(buffer, update_ids)
@@ -228,6 +230,16 @@ class Committer:
                 else:
                     await self._restore_input(buffer, kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
+
+    async def _readmit_found_payloads(self, buffer: SealedBuffer) -> bool:
+        """Return whether the seal marks a payload as destroyed that this replica can read. Any replica can write it."""
+        update_ids = {entry.update_id for entry in buffer.entries}.intersection(buffer.seal.unavailable_ids)
+        if update_ids and (found_ids := await self._repair.select_obtainable(update_ids)):
+            fields = {"version": buffer.seal.version, "update_ids": sorted(found_ids)}
+            logger.warning("payloads were found after the seal had marked them as destroyed", extra=fields)
+            await self._ledger.amend_seal(buffer.seal, (), found_ids)
+            return True
+        return False
 
     async def _fetch_payloads(self, seal: Seal, update_ids: Sequence[str], needs_local_copy: bool) -> list[str]:
         remote_ids = self._blobs.directory.select_missing(BlobKind.UPDATE, update_ids)

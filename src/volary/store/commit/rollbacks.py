@@ -32,7 +32,7 @@ class Rollbacks:
     async def seal_rollback(self, request: RollbackRequest, admin_id: str) -> int:
         """Return the new version, which any replica then commits. A repeated request returns the same version."""
         await self.ledger.refresh()
-        rollback, is_replicated = None, False
+        rollback, is_replicated, seed = None, False, secrets.token_bytes(32)
         while (version := self._find_result(request)) is None:
             self._check_request(request)
             rule_version = require_rule_version(self.ledger.view, self.list_health())
@@ -44,7 +44,7 @@ class Rollbacks:
             elif not is_replicated:
                 await self.archive.check_replicated(request.version)
                 is_replicated = True
-            elif await self.ledger.seal_rollback(rollback, secrets.token_bytes(32), rule_version, time.time()):
+            elif await self.ledger.seal_rollback(rollback, seed, rule_version, time.time(), request.approval):
                 logger.warning("sealed a rollback", extra={"restored_version": request.version, "admin": admin_id})
             else:
                 is_replicated = False  # The check holds only for the view that the transaction compared.

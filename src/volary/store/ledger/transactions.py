@@ -7,18 +7,21 @@ Submits never write a key that seals or commits compare, so neither can starve t
 
 import asyncio
 import contextlib
+import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence, Set
+from collections.abc import Awaitable, Callable, Container, Sequence, Set
 
 import msgspec
 
 from volary.concurrency import REQUEST_STAGGER_SECONDS, Batcher, Notifier
+from volary.protocol.admin_changes import PinList
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges, subtract_ranges
+from volary.store.ledger.admin_verifier import AdminVerifier, encode_pin_values
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
 from volary.store.ledger.roster_verifier import RosterVerifier
 from volary.store.ledger.view import (
@@ -32,10 +35,10 @@ from volary.store.ledger.view import (
     LOSSES_KEY,
     LOST_REVOCATIONS_KEY,
     PINS_KEY,
+    ROLLBACK_PREFIX,
     ROSTER_KEY,
     RULE_VERSION_KEY,
     SEAL_KEY,
-    UNPINS_KEY,
     VERIFICATION_PREFIX,
     VOTER_REMOVAL_KEY,
     WITHDRAWAL_PREFIX,
@@ -66,9 +69,10 @@ INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
 WATCH_DELAY_SECONDS = 0.25
 """How long the watch may take to deliver a write, before all keys are scanned instead."""
-_MAX_UNPINNED_VERSION_COUNT = 256
 _MAX_READ_GAP_SECONDS = 2.0
 """A longer time between two reads means that the replica had lost its quorum, unless it is the only replica."""
+
+logger = logging.getLogger(__name__)
 
 
 def _create_deferral_put(entry: InboxEntry) -> tuple[str, bytes]:
@@ -83,6 +87,7 @@ class Ledger:
         load_roster: Callable[[str], Awaitable[Roster]],
         evaluation_verifier: EvaluationVerifier | None = None,
         roster_verifier: RosterVerifier | None = None,
+        admin_verifier: AdminVerifier | None = None,
     ) -> None:
         self.unreachable_ids: set[str] = set()
         """Pending updates whose payload only an unreachable replica can hold. They do not fill a buffer."""
@@ -96,6 +101,7 @@ class Ledger:
         self._load_roster = load_roster
         self._evaluation_verifier = evaluation_verifier
         self._roster_verifier = roster_verifier
+        self._admin_verifier = admin_verifier
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
         self._local_reads = Batcher(self._read_local_changes, concurrency=1, max_batch_size=2**31)
         self._view_lock = asyncio.Lock()
@@ -119,6 +125,17 @@ class Ledger:
     @property
     def is_watching(self) -> bool:
         return self._feed is not None
+
+    @property
+    def pin_list(self) -> PinList | None:
+        """None while the ledger needs no admin's signature for a pin or a rollback."""
+        verified = self._admin_verifier.verified if self._admin_verifier else None
+        return verified.pin_list if verified and verified.requires_signatures else None
+
+    def check_rollback(self, seal: Seal) -> None:
+        """As `AdminVerifier.check_seal`."""
+        if self._admin_verifier is not None:
+            self._admin_verifier.check_seal(seal)
 
     async def close(self) -> None:
         for queue in (self._reads, self._local_reads, self._inbox_writes):
@@ -211,6 +228,8 @@ class Ledger:
                 changes = await self._roster_verifier.filter_changes(changes)
             hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
             rosters = {name: await self._load_roster(name) for name in hashes}
+            if self._admin_verifier is not None:
+                changes = await self._admin_verifier.filter_changes(changes)
             if verifier := self._evaluation_verifier:
                 view.apply_changes(await verifier.filter_changes(changes), rosters)
                 verifier.observe_view(view)
@@ -220,6 +239,8 @@ class Ledger:
             has_only_updates = all(item.key.startswith(INBOX_PREFIX) for item in changes.entries)
             if not (has_only_updates and view.is_initialized) or view.can_seal():
                 self.changed.notify_all()
+            if self._admin_verifier is not None and not has_only_updates:
+                await self._admin_verifier.observe_view(view)
 
     async def _write(self, comparisons: Sequence[RevisionEquals | ValueCompare], *puts: tuple[str, bytes]) -> bool:
         [revision] = await self._metadata.transact([Transaction(comparisons, puts)])
@@ -326,7 +347,9 @@ class Ledger:
             *map(_create_deferral_put, entries[:MAX_BATCH_SIZE]),
         )
 
-    async def seal_rollback(self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float) -> bool:
+    async def seal_rollback(
+        self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float, approval: Signed | None = None
+    ) -> bool:
         """Seal every pending update for rejection, in place of any current seal. The view retains the restored version.
 
         Submits compare the control key, so no update with an earlier base enters the inbox after this cut.
@@ -334,11 +357,15 @@ class Ledger:
         view = self.view
         seal = msgspec.structs.replace(self._create_seal(seed, 0, rule_version, unix_time), rollback=rollback)
         pairs = (*view.control.rollback_pairs, (seal.version, rollback.version))
+        puts = self._create_rule_version_puts(seal)
+        if self._admin_verifier and self.pin_list:
+            proof = self._admin_verifier.create_rollback_proof(approval, rollback, view)
+            puts.append((f"{ROLLBACK_PREFIX}{seal.version}", proof))
         return await self._write(
-            view.require_unchanged(HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
+            view.require_unchanged(HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY, RULE_VERSION_KEY),
             (SEAL_KEY, encode_versioned(seal)),
             (CONTROL_KEY, encode_object(msgspec.structs.replace(view.control, rollback_pairs=pairs))),
-            *self._create_rule_version_puts(seal),
+            *puts,
         )
 
     def _create_rule_version_puts(self, seal: Seal) -> list[tuple[str, bytes]]:
@@ -362,9 +389,10 @@ class Ledger:
             time=unix_time,
         )
 
-    async def amend_seal(self, seal: Seal, unavailable_ids: Sequence[str]) -> bool:
-        """Mark payloads as destroyed. A step that was computed for `seal` can no longer commit."""
-        amended = msgspec.structs.replace(seal, unavailable_ids=(*seal.unavailable_ids, *unavailable_ids))
+    async def amend_seal(self, seal: Seal, unavailable_ids: Sequence[str], found_ids: Container[str] = ()) -> bool:
+        """Mark payloads as destroyed, and unmark `found_ids`. A step that was computed for `seal` cannot commit."""
+        update_ids = tuple(name for name in (*seal.unavailable_ids, *unavailable_ids) if name not in found_ids)
+        amended = msgspec.structs.replace(seal, unavailable_ids=update_ids)
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
     async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, is_full: bool) -> bool:
@@ -424,27 +452,40 @@ class Ledger:
         if view.roster_hash != parent_hash or not await self._write(comparisons, put):
             raise UnavailableError("another roster change is in progress")
 
-    async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
-        """`max_head_version` is the last head at which retention still keeps a newly pinned version."""
-        puts = [(PINS_KEY, encode_object(sorted(pins)))]
-        if unpinned_versions := set(self.view.saved_pins) - set(pins):
-            counts = dict(self.view.unpin_counts)
-            for version in unpinned_versions:
-                counts[version] = counts.pop(version, 0) + 1
-            puts.append((UNPINS_KEY, encode_object(list(counts.items())[-_MAX_UNPINNED_VERSION_COUNT:])))
-        return await self._write_pinned(puts, max_head_version)
+    async def change_pin(
+        self, version: int, is_pinned: bool, signed: Signed | None = None, max_head_version: int | None = None
+    ) -> bool:
+        """`signed` is the admin's `PinList` with this change.
+
+        `max_head_version` is the last head at which retention still keeps a newly pinned version.
+        """
+        (view := self.view).check_writable()
+        current = self.pin_list or PinList(0, 0, view.saved_pins, view.unpin_counts)
+        pin_list, proof = current.create_successor(version, is_pinned), b""
+        if self._admin_verifier and self.pin_list:
+            proof = self._admin_verifier.create_pin_proof(signed, pin_list, view)
+        return await self._write_pinned(
+            [*encode_pin_values(pin_list, proof).items()], max_head_version, RULE_VERSION_KEY
+        )
+
+    async def repair_pins(self) -> None:
+        """Overwrite false values. A replica that has missed the verified ones, or lost its disk, then gets them."""
+        if (verifier := self._admin_verifier) and verifier.invalid_pin_keys:
+            logger.error("the ledger's pins are invalid", extra={"keys": sorted(verifier.invalid_pin_keys)})
+            values = encode_pin_values(verifier.verified.pin_list, verifier.verified.pin_proof)
+            await self._write(self.view.require_unchanged(*values), *values.items())
 
     async def replace_evaluation(self, value: bytes, certificate: bytes, max_head_version: int | None = None) -> bool:
-        """The state's candidates act as pins, and `max_head_version` is as in `replace_pins`."""
+        """The state's candidates act as pins, and `max_head_version` is as in `change_pin`."""
         return await self._write_pinned(
-            [(EVALUATION_KEY, value), (EVALUATION_CERTIFICATE_KEY, certificate)], max_head_version, ROSTER_KEY
+            [(EVALUATION_KEY, value), (EVALUATION_CERTIFICATE_KEY, certificate)], max_head_version
         )
 
     async def _write_pinned(
         self, puts: Sequence[tuple[str, bytes]], max_head_version: int | None, *compared_keys: str
     ) -> bool:
         self.view.check_writable()
-        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY, *compared_keys)
+        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY, ROSTER_KEY, *compared_keys)
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
         return await self._write(comparisons, *puts)

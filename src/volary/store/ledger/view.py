@@ -32,7 +32,10 @@ LOST_REVOCATIONS_KEY = KEY_PREFIX + "lost_revocations"
 LOST_RECORDS_KEY = KEY_PREFIX + "lost_records"
 PINS_KEY = KEY_PREFIX + "pins"
 UNPINS_KEY = KEY_PREFIX + "unpins"
-"""Written only together with PINS_KEY."""
+PIN_LIST_KEY = KEY_PREFIX + "pin_list"
+"""An `AdminProof`. Both are written only together with PINS_KEY."""
+ROLLBACK_PREFIX = KEY_PREFIX + "rollback/"
+"""By the rollback's own version: its `AdminProof`, written together with CONTROL_KEY."""
 EVALUATION_KEY = KEY_PREFIX + "evaluation"
 EVALUATION_CERTIFICATE_KEY = EVALUATION_KEY + "_certificate"
 """Written only together with EVALUATION_KEY."""
@@ -175,7 +178,7 @@ class LedgerView:
         self.pins: tuple[int, ...] = ()
         """`saved_pins` without the lost numbers."""
         self.unpin_counts: tuple[tuple[int, int], ...] = ()
-        """As in `Status`, in the order of the last unpin."""
+        """As in `PinList`."""
         self.evaluation = EvaluationState()
         self.inbox: dict[str, InboxEntry] = {}
         self.pending: dict[str, InboxEntry] = {}

@@ -152,6 +152,7 @@ class ChainVerifier:
                 raise IntegrityError(f"its parent is version {self.head.version}")
             if seal.rollback and seal.rollback.record_hash != self._get_manifest(seal.rollback.version).record_hash:
                 raise IntegrityError(f"its rule state is not that of version {seal.rollback.version}")
+            self._ledger.check_rollback(seal)
             for outcome in await self._find_outcomes(buffer):
                 if outcome.version != seal.version:
                     raise IntegrityError(

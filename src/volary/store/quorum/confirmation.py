@@ -23,6 +23,7 @@ from volary.protocol.statements import (
     EvaluationStatement,
     ModelStatement,
     OutcomeStatement,
+    PinsStatement,
     ReportsStatement,
     StateStatement,
     StepStatement,
@@ -168,6 +169,8 @@ class Confirmations:
                 return _to_verdict(statement == catalog.create_statement(statement.epoch))
             case StateStatement():
                 return _to_verdict(statement == describe_state(self.ledger.view, statement.nonce))
+            case PinsStatement():
+                return _to_verdict(statement.pin_list == self.ledger.pin_list)
             case ReportsStatement():
                 return _to_verdict(statement == describe_reports(self.ledger.view, statement.nonce))
             case StepStatement():

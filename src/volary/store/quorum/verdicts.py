@@ -11,6 +11,7 @@ from volary.protocol.statements import (
     EvaluationStatement,
     ModelStatement,
     OutcomeStatement,
+    PinsStatement,
     ReportsStatement,
     StateStatement,
     StepStatement,
@@ -29,6 +30,7 @@ Statement: TypeAlias = (
     | EvaluationStatement
     | CheckpointStatement
     | ReportsStatement
+    | PinsStatement
 )
 
 

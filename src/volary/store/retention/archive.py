@@ -10,6 +10,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.durability import VersionRange
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
@@ -135,7 +136,8 @@ class Archive:
             raise UnavailableError(f"the retained versions changed while the copies of version {version} were counted")
         return last_head
 
-    async def pin_version(self, version: int) -> None:
+    async def pin_version(self, version: int, signed: Signed | None = None) -> None:
+        """`signed` is as in `Ledger.change_pin`."""
         if version in (await self._ledger.refresh()).pins:
             return
         self.check_retained(version)
@@ -150,12 +152,12 @@ class Archive:
             if len(pins) >= MAX_PIN_COUNT:
                 raise RefusalError(Reason.BAD_REQUEST, f"at most {MAX_PIN_COUNT} versions can be pinned")
             heads = [head for head in (last_head, self.get_plan().get_last_pinning_head(version)) if head is not None]
-            await self._ledger.replace_pins([*self._ledger.view.saved_pins, version], min(heads, default=None))
+            await self._ledger.change_pin(version, True, signed, min(heads, default=None))
 
-    async def unpin_version(self, version: int) -> None:
+    async def unpin_version(self, version: int, signed: Signed | None = None) -> None:
         await self._ledger.refresh()
-        while version in (pins := self._ledger.view.saved_pins):
-            await self._ledger.replace_pins([pin for pin in pins if pin != version])
+        while version in self._ledger.view.saved_pins:
+            await self._ledger.change_pin(version, False, signed)
 
     async def list_missing_versions(self, plan: RetentionPlan) -> list[int]:
         """Return the retained versions that this replica cannot rebuild from its own disk."""

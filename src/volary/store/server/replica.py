@@ -30,6 +30,7 @@ from volary.store.commit.sharded_step import ShardedStep
 from volary.store.commit.step_driver import DriverLauncher
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
+from volary.store.ledger.admin_verifier import AdminVerifier
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
 from volary.store.ledger.membership import ROSTER_NAME, Membership
 from volary.store.ledger.roster_verifier import MissingRosterError, RosterVerifier
@@ -135,7 +136,11 @@ class Replica:
             self._read_committed_roster,
         )
         roster_verifier = RosterVerifier(root / "verified_roster", self.verifier, self._read_roster)
-        self.ledger = Ledger(self._metadata, self._load_roster, self.evaluation_verifier, roster_verifier)
+        epoch = self.membership.roster.epoch_number
+        admin_verifier = AdminVerifier(root / "verified_changes", epoch, self.verifier, self._read_committed_roster)
+        self.ledger = Ledger(
+            self._metadata, self._load_roster, self.evaluation_verifier, roster_verifier, admin_verifier
+        )
         self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
         owner = f"{self.member_id}.{compute_hash(encode_object(initial_roster))[:16]}"

@@ -7,11 +7,12 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from volary.concurrency import RETRYABLE_ERRORS, map_concurrently
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.store.blobs.directory import Blob
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
@@ -88,6 +89,16 @@ class PayloadRepair:
         held_ids = [update_id for update_id in absent_ids if update_id not in errors]
         results = dict(zip(held_ids, await map_concurrently(self._fetch_payload, held_ids), strict=True))
         return [update_id for update_id in absent_ids if not results.get(update_id)]
+
+    async def select_obtainable(self, update_ids: Set[str]) -> set[str]:
+        """Fetch the payloads. Return the IDs of those that a peer would accept from this replica."""
+        found_ids = set()
+        for update_id in update_ids - set(await self.fetch_payloads(list(update_ids), needs_local_copy=True)):
+            with contextlib.suppress(IntegrityError):
+                if (data := await self._blobs.read_locally(BlobKind.UPDATE, update_id)) is not None:
+                    self._blobs.verify_origin(Blob(BlobKind.UPDATE, update_id, memoryview(data)))
+                    found_ids.add(update_id)
+        return found_ids
 
     async def _fetch_payload(self, update_id: str) -> bool:
         try:

@@ -1,0 +1,40 @@
+"""What an admin signs to change the pins or to roll back."""
+
+import msgspec
+from msgspec.structs import replace
+
+from volary.protocol.encoding import Count
+
+MAX_ROLLBACK_DELAY = 1024
+"""In versions, from the head that the admin saw to the rollback."""
+
+_MAX_UNPINNED_VERSION_COUNT = 256
+
+
+class PinList(msgspec.Struct, frozen=True, tag=True):
+    """It replaces any list of its epoch that has a lower `number`. No admin has signed the one with number 0."""
+
+    epoch: int
+    number: Count = 0
+    pins: tuple[int, ...] = ()
+    """Ascending. It includes those whose numbers a loss has withdrawn."""
+    unpin_counts: tuple[tuple[int, int], ...] = ()
+    """As in `Status`, in the order of the last unpin."""
+
+    def create_successor(self, version: int, is_pinned: bool) -> "PinList":
+        pins, counts = {*self.pins, version}, dict(self.unpin_counts)
+        if not is_pinned:
+            pins.remove(version)
+            counts[version] = counts.pop(version, 0) + 1
+        unpin_counts = tuple(counts.items())[-_MAX_UNPINNED_VERSION_COUNT:]
+        return replace(self, number=self.number + 1, pins=tuple(sorted(pins)), unpin_counts=unpin_counts)
+
+
+class RollbackApproval(msgspec.Struct, frozen=True, tag=True):
+    """It permits the first rollback to `version` after `head_version`."""
+
+    version: Count
+    head_version: Count
+
+    def is_valid_for(self, new_version: int) -> bool:
+        return self.head_version < new_version <= self.head_version + MAX_ROLLBACK_DELAY

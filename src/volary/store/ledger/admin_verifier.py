@@ -1,0 +1,207 @@
+"""Decides which of the ledger's pins and rollbacks this replica uses. Any replica can write to the ledger.
+
+Invariant: once the ledger has SIGNING_RULE_VERSION, the pins change only to an admin's list with a higher number, no
+rollback is removed, and each new one has an admin's unused approval. The admin is listed in a roster that this replica
+has not seen superseded. That holds across a restart. A replica without a saved state starts from the ledger's.
+"""
+
+import asyncio
+import dataclasses
+import logging
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from volary.files import read_checksummed_file, write_checksummed_file
+from volary.identity.roster_descent import TrustedRoster
+from volary.identity.signatures import SignatureError, Verifier
+from volary.protocol.admin_changes import PinList, RollbackApproval
+from volary.protocol.chain import Rollback, Seal
+from volary.protocol.encoding import Hash, decode_object, encode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.roster import Role, Roster, Signed
+from volary.store.ledger.view import (
+    CONTROL_KEY,
+    PIN_LIST_KEY,
+    PINS_KEY,
+    ROLLBACK_PREFIX,
+    UNPINS_KEY,
+    Control,
+    LedgerView,
+)
+from volary.store.metadata.interface import ReadResult
+
+SIGNING_RULE_VERSION = 9
+"""A seal has it only once every replica runs a release that writes the admins' signatures."""
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class AdminProof(msgspec.Struct, frozen=True):
+    signed: Signed
+    roster_hash: Hash
+    """The ledger's roster at the time of the write."""
+
+
+class VerifiedChanges(msgspec.Struct, frozen=True):
+    pin_list: PinList
+    pin_proof: bytes = b""
+    rollback_pairs: tuple[tuple[int, int], ...] = ()
+    last_admin_id: str = ""
+    """The signer of the last rollback, if this replica has checked it."""
+    min_roster_number: int = 0
+    requires_signatures: bool = False
+
+
+def encode_pin_values(pin_list: PinList, proof: bytes) -> dict[str, bytes]:
+    """Return the ledger's values by key."""
+    values = {PINS_KEY: encode_object(pin_list.pins), UNPINS_KEY: encode_object(pin_list.unpin_counts)}
+    return values | {PIN_LIST_KEY: proof}
+
+
+class AdminVerifier:
+    def __init__(
+        self, path: Path, epoch: int, verifier: Verifier, read_roster: Callable[[str], Awaitable[Roster]]
+    ) -> None:
+        """`read_roster` raises IntegrityError for a roster that the store has not committed."""
+        self._path = path
+        self._verifier = verifier
+        self._read_roster = read_roster
+        data = read_checksummed_file(path)
+        self.verified = self._saved = decode_object(data, VerifiedChanges) if data else VerifiedChanges(PinList(epoch))
+        self.invalid_pin_keys: set[str] = set()
+        """The view holds the verified values instead of the ledger's."""
+
+    async def filter_changes(self, changes: ReadResult) -> ReadResult:
+        """Return `changes` with the verified pins and rollbacks in place of the ledger's."""
+        values = {entry.key: entry.value for entry in changes.entries}
+        if values.keys().isdisjoint((PINS_KEY, UNPINS_KEY, PIN_LIST_KEY, CONTROL_KEY)):
+            return changes
+        values |= await self._filter_pins(values)
+        if CONTROL_KEY in values and self.verified.requires_signatures:
+            values[CONTROL_KEY] = await self._filter_control(values)
+        entries = [dataclasses.replace(entry, value=values[entry.key]) for entry in changes.entries]
+        return ReadResult(changes.revision, entries)
+
+    async def observe_view(self, view: LedgerView) -> None:
+        """Each write compares the roster, so no later one has the proof of an earlier roster."""
+        if not view.is_initialized:
+            return
+        if not (verified := self.verified).requires_signatures:
+            pin_list = replace(verified.pin_list, pins=view.saved_pins, unpin_counts=view.unpin_counts)
+            is_required = view.saved_rule_version >= SIGNING_RULE_VERSION
+            pairs = view.control.rollback_pairs
+            verified = replace(verified, pin_list=pin_list, rollback_pairs=pairs, requires_signatures=is_required)
+        self.verified = verified = replace(
+            verified, min_roster_number=max(verified.min_roster_number, view.roster.number)
+        )
+        if verified.requires_signatures and verified != self._saved:
+            self._saved = verified
+            try:
+                await asyncio.to_thread(write_checksummed_file, self._path, encode_object(verified))
+            except OSError as error:  # An unpin must be able to free a full disk.
+                logger.warning("cannot save the verified pins", extra={"path": self._path, "error": str(error)})
+
+    def create_pin_proof(self, signed: Signed | None, expected: PinList, view: LedgerView) -> bytes:
+        """Return the value of PIN_LIST_KEY for the change to `expected`."""
+        pin_list, _, proof = self._verify_request(signed, PinList, view)
+        if pin_list != expected:
+            raise UnavailableError(f"pin list {pin_list.number} is not the expected change of the current one")
+        return proof
+
+    def create_rollback_proof(self, signed: Signed | None, rollback: Rollback, view: LedgerView) -> bytes:
+        """Return the value under ROLLBACK_PREFIX for `rollback` as the next version."""
+        approval, admin_id, proof = self._verify_request(signed, RollbackApproval, view)
+        try:
+            self._check_approval(approval, view.head.version + 1, rollback.version)
+            if admin_id != rollback.admin:
+                raise IntegrityError(f"the approval is signed by {admin_id}, expected {rollback.admin}")
+        except IntegrityError as error:
+            raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
+        return proof
+
+    def check_seal(self, seal: Seal) -> None:
+        """Raise IntegrityError unless `seal` is a rollback exactly if an admin has approved one as its version."""
+        verified, actual = self.verified, seal.rollback.version if seal.rollback else None
+        if verified.requires_signatures and actual != (expected := dict(verified.rollback_pairs).get(seal.version)):
+            raise IntegrityError(f"its restored version is {actual}, but the admins' approvals give {expected}")
+        if seal.rollback and verified.last_admin_id not in ("", seal.rollback.admin):
+            raise IntegrityError(f"it names admin {seal.rollback.admin}, but {verified.last_admin_id} has approved it")
+
+    def _verify_request(self, signed: Signed | None, body_type: type[T], view: LedgerView) -> tuple[T, str, bytes]:
+        """Return the body, its signer and its encoded proof, or raise RefusalError."""
+        if signed is None:
+            raise RefusalError(Reason.BAD_REQUEST, "this change needs the admin's signature; upgrade `volary`")
+        try:
+            body, admin_id = self._verify_signature(signed, body_type, view.roster)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+        return body, admin_id, encode_object(AdminProof(signed, view.roster_hash))
+
+    def _verify_signature(self, signed: Signed, body_type: type[T], roster: Roster) -> tuple[T, str]:
+        body, signer = self._verifier.verify(signed, body_type, Role.ADMIN)
+        if not TrustedRoster.from_roster(roster).has_signer(signed):
+            raise SignatureError(f"roster {roster.number} does not list this certificate of {signer.member_id}")
+        return body, signer.member_id
+
+    async def _verify_proof(self, data: bytes, body_type: type[T]) -> tuple[T, str]:
+        if not data:
+            raise IntegrityError("no admin has signed it")
+        proof, min_number = decode_object(data, AdminProof), self.verified.min_roster_number
+        if not self.verified.requires_signatures:  # The walk to an old roster would delay a first start.
+            body, signer = self._verifier.verify(proof.signed, body_type, Role.ADMIN)
+            return body, signer.member_id
+        if (roster := await self._read_roster(proof.roster_hash)).number < min_number:
+            raise IntegrityError(f"its proof names roster {roster.number}, expected at least {min_number}")
+        return self._verify_signature(proof.signed, body_type, roster)
+
+    async def _filter_pins(self, values: Mapping[str, bytes]) -> dict[str, bytes]:
+        """Return the values that replace the ledger's."""
+        if PINS_KEY in values and (proof := values.get(PIN_LIST_KEY, b"")) not in (b"", self.verified.pin_proof):
+            try:
+                (pin_list, _), current = await self._verify_proof(proof, PinList), self.verified.pin_list
+                if pin_list.epoch != current.epoch or pin_list.number <= current.number:
+                    raise IntegrityError(
+                        f"it has number {pin_list.number} in epoch {pin_list.epoch}, expected more than "
+                        f"{current.number} in epoch {current.epoch}"
+                    )
+                self.verified = replace(self.verified, pin_list=pin_list, pin_proof=proof)
+            except IntegrityError as error:
+                logger.error("the ledger's pin list is invalid: %s", error)
+        if not (self.verified.requires_signatures or self.verified.pin_proof):
+            return {}
+        expected = encode_pin_values(self.verified.pin_list, self.verified.pin_proof)
+        self.invalid_pin_keys -= values.keys()
+        self.invalid_pin_keys |= {key for key, value in expected.items() if values.get(key, value) != value}
+        return expected
+
+    async def _filter_control(self, values: Mapping[str, bytes]) -> bytes:
+        control = decode_object(values[CONTROL_KEY], Control)
+        for version, restored_version in sorted(set(control.rollback_pairs) - set(self.verified.rollback_pairs)):
+            try:
+                proof = values.get(f"{ROLLBACK_PREFIX}{version}", b"")
+                approval, admin_id = await self._verify_proof(proof, RollbackApproval)
+                self._check_approval(approval, version, restored_version)
+            except IntegrityError as error:
+                logger.error("the ledger's rollback in version %d is invalid: %s", version, error)
+                break
+            pairs = (*self.verified.rollback_pairs, (version, restored_version))
+            self.verified = replace(self.verified, rollback_pairs=pairs, last_admin_id=admin_id)
+        if control.rollback_pairs == self.verified.rollback_pairs:
+            return values[CONTROL_KEY]
+        return encode_object(replace(control, rollback_pairs=self.verified.rollback_pairs))
+
+    def _check_approval(self, approval: RollbackApproval, version: int, restored_version: int) -> None:
+        if approval.version != restored_version or not approval.is_valid_for(version):
+            raise IntegrityError(
+                f"the approval of a rollback to version {approval.version} at head {approval.head_version} does not "
+                f"let version {version} restore version {restored_version}; repeat the command"
+            )
+        for earlier, earlier_restored in self.verified.rollback_pairs:
+            if earlier >= version or (earlier > approval.head_version and earlier_restored == restored_version):
+                raise IntegrityError(f"the rollback in version {earlier} has used or superseded the approval")
