@@ -16,6 +16,8 @@ from volary.aggregator.reports import VersionResult, publish_results
 from volary.client.failover import ReplicaSet
 from volary.concurrency import cancel_tasks
 from volary.identity.signatures import Signer
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.config import RetentionConfig
 
@@ -131,6 +133,34 @@ def test_payload_downloads_start_at_different_replicas(cluster, monkeypatch):
     monkeypatch.setattr("volary.client.failover.Endpoint.get_sort_key", lambda endpoint, *_, **__: (endpoint.rank,))
     cluster.call(remote.RemoteAggregator(client, signer, 1).verify_committed_versions())
     assert sorted(first_urls.values()) == sorted(cluster.urls)
+
+
+def test_aggregator_verifies_a_backlog_beside_a_slow_download_and_a_slow_report(cluster, monkeypatch):
+    async def delay_first_version(client, manifest, thread_count):
+        if (version := decode_object(manifest, Manifest).version) == 1:
+            await wait_until(lambda: 2 in versions)
+        versions.append(version)
+
+    async def delay_report(*arguments):
+        await wait_until(lambda: len(versions) == 7)
+        await publish_results(*arguments)
+
+    versions = []
+    cluster.call(cluster.commit_versions(7))
+    monkeypatch.setattr(remote, "REPORT_INTERVAL", 0)
+    monkeypatch.setattr(remote, "find_mismatch", delay_first_version)
+    monkeypatch.setattr(remote, "publish_results", delay_report)
+    verify_versions(cluster)
+    assert sorted(versions) == list(range(1, 8))
+    assert cluster.replicas[0].verifications.get_unverified_versions() == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="retention does not wait for an aggregator")
+@pytest.mark.parametrize("cluster", [{"retention": RetentionConfig(update_versions=1)}], indirect=True)
+def test_slow_aggregator_verifies_every_version(cluster):
+    cluster.call(cluster.commit_versions(3))
+    verify_versions(cluster)
+    assert cluster.replicas[0].verifications.get_unverified_versions() == ()
 
 
 def test_aggregator_that_retention_overtakes_continues_with_the_newest_version(cluster, monkeypatch):

@@ -3,13 +3,14 @@
 It keeps no state of its own. Its report in the store tells it where to resume.
 """
 
+import asyncio
 import logging
 import time
 
 from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.client.store_client import StoreClient
-from volary.concurrency import run_periodically, run_until_error
+from volary.concurrency import cancel_tasks, run_periodically, run_until_error
 from volary.identity.signatures import Signer
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, RefusalError
@@ -21,6 +22,10 @@ ROSTER_POLL_INTERVAL = 1.0
 REPORT_INTERVAL = 1.0
 REMINDER_INTERVAL = 60.0
 """Between two log lines for an alarm, and between two attempts at a version that could not be recomputed."""
+
+_MIN_BACKLOG = 4
+_BACKLOG_CONCURRENCY = 2
+"""One version is downloaded while another is computed. Each holds all its updates in memory."""
 
 logger = logging.getLogger(__name__)
 
@@ -50,28 +55,46 @@ class RemoteAggregator:
             self._unpublished_results.clear()
 
     async def verify_committed_versions(self) -> None:
-        """Recompute and report each retained version that this member's report lacks."""
+        """Recompute and report each retained version that this member's report lacks.
+
+        A report takes about a dozen round trips, so it is published beside the recomputations.
+        """
         report_time, versions = time.monotonic(), await self._list_unchecked_versions()
-        while versions:
-            version = versions.pop(-1 if self._is_behind else 0)
-            # Once retention has overtaken a download, the next oldest version would expire during its own.
-            self._is_behind |= not await self._verify_version(version)
-            if time.monotonic() - report_time >= REPORT_INTERVAL:
-                await self._publish_results()
-                report_time = time.monotonic()
-                if self._is_behind:  # The listed versions expire while newer ones are committed.
-                    versions = await self._list_unchecked_versions()
+        tasks: dict[asyncio.Task[bool], int] = {}
+        publication: asyncio.Task[None] | None = None
+        try:
+            while versions or tasks:
+                while versions and len(tasks) < (1 if len(versions) < _MIN_BACKLOG else _BACKLOG_CONCURRENCY):
+                    version = versions.pop(-1 if self._is_behind else 0)
+                    tasks[asyncio.create_task(self._verify_version(version))] = version
+                for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    # Once retention has overtaken a download, the next oldest version would expire during its own.
+                    self._is_behind |= not task.result()
+                    del tasks[task]
+                if time.monotonic() - report_time >= REPORT_INTERVAL:
+                    if self._is_behind:  # The listed versions expire while newer ones are committed.
+                        versions = [
+                            item for item in await self._list_unchecked_versions() if item not in tasks.values()
+                        ]
+                    if publication is None or publication.done():
+                        await (publication or asyncio.sleep(0))
+                        publication = asyncio.create_task(self._publish_results())
+                    report_time = time.monotonic()
+            await (publication or asyncio.sleep(0))
+        finally:
+            await cancel_tasks([*tasks, *filter(None, [publication])])
         self._is_behind = False
         await self._publish_results()
 
     async def _list_unchecked_versions(self) -> list[int]:
+        unpublished_versions = list(self._unpublished_results)  # They may be published after the read.
         head = (await self._client.poll_head()).head
         response = await self._client.get_own_report()
         report = authenticate_reports(self._client.verifier, response.reports).get(self._signer.identity.member_id)
         self._has_report = report is not None
         matched, mismatched = (report.matched, report.mismatched) if report else ((), ())
         self._remind_if_due(mismatched)
-        checked = matched + mismatched + collect_ranges([*self._unpublished_results, *self._skipped_versions])
+        checked = matched + mismatched + collect_ranges([*unpublished_versions, *self._skipped_versions])
         ranges = subtract_ranges([(response.first_retained_version, head.version)], checked)
         return [version for first, last in ranges for version in range(first, last + 1)]
 
@@ -101,6 +124,7 @@ class RemoteAggregator:
     async def _publish_results(self) -> None:
         """Even an empty report tells the store to expect this member's results."""
         if self._unpublished_results or not self._has_report:
-            await publish_results(self._client, self._signer, self._unpublished_results)
+            await publish_results(self._client, self._signer, results := dict(self._unpublished_results))
             self._has_report = True
-            self._unpublished_results.clear()
+            for version in results:
+                del self._unpublished_results[version]
