@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.trainers import change_roster
+from volary.aggregation.registry import RULE_VERSION
 from volary.client.transport import Request
 from volary.identity import provisioning
 from volary.protocol.blobs import BlobKind
@@ -41,9 +42,12 @@ def require_certificates(cluster):
     return change_roster(cluster, lambda roster: replace(roster, requires_certificates=True))
 
 
+def list_health(cluster):
+    return [item for replica in cluster.replicas.values() for item in replica.list_replica_health()]
+
+
 async def wait_for_heartbeats(cluster):
-    replicas = cluster.replicas.values()
-    await wait_until(lambda: all(item.state == "ready" for each in replicas for item in each.list_replica_health()))
+    await wait_until(lambda: all(item.state == "ready" for item in list_health(cluster)))
 
 
 async def test_unsigned_update_is_merged_if_it_precedes_the_requirement_and_refused_after_it(cluster):
@@ -92,6 +96,31 @@ async def test_health_names_the_missing_requirement(cluster):
     await require_certificates(cluster)
     await cluster.replicas[0].ledger.refresh()
     assert not await has_warning()
+
+
+async def test_replica_cannot_forge_an_update_of_a_trainer_that_has_signed_one(cluster):
+    await cluster.commit_versions()
+    header, payload = cluster.create_update(trainer := cluster.trainer_ids[0], 2, 1)
+    blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
+    signed_id = compute_update_id(cluster.create_update(trainer)[0])
+    await wait_for_heartbeats(cluster)
+    await cluster.replicas[1].blobs.read_blob(BlobKind.UPDATE, signed_id)
+    assert not await cluster.replicas[0].peers.push_blob(cluster.replica_ids[1], blob)
+
+
+async def test_rule_version_waits_for_the_requirement(cluster, monkeypatch):
+    """Until then, an aggregator may run release 0.7.0, which could never verify the later rule's versions."""
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.store.commit.rule_adoption.RULE_VERSION", 7)
+        patch.setattr("volary.store.server.replica.RULE_VERSION", 7)
+        await wait_until(lambda: {item.rule_version for item in list_health(cluster)} == {7})
+        await cluster.commit_versions()
+    await wait_until(lambda: {item.rule_version for item in list_health(cluster)} == {RULE_VERSION})
+    assert (await cluster.commit_versions()).manifest.seal.rule_version == 7
+    await require_certificates(cluster)
+    await wait_until(lambda: all(item.ledger.view.roster.requires_certificates for item in cluster.replicas.values()))
+    await wait_until(lambda: {item.rule_version for item in list_health(cluster)} == {RULE_VERSION})
+    assert (await cluster.commit_versions()).manifest.seal.rule_version == RULE_VERSION
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="trainers of release 0.7.0 cannot sign")

@@ -1,8 +1,9 @@
 """The rule version that this replica seals and steps with during an upgrade.
 
 An earlier release cannot continue from the state of a later rule version, and every majority must be able to commit.
-With certificates, a majority must compute each step, so the chain keeps its rule version until every replica runs the
-later one. Without them, one replica of each majority suffices, so a majority must run it.
+A majority must compute each step, so the chain keeps its rule version until every replica runs the later one. After an
+upgrade from 0.7.0 it also waits for `requires_certificates`, which states that the aggregators are upgraded.
+A chain without a rule version that this release has needs only a majority.
 """
 
 from collections.abc import Sequence
@@ -17,9 +18,9 @@ from volary.store.ledger.view import LedgerView
 def select_rule_version(view: LedgerView, replicas: Sequence[ReplicaHealth]) -> int | None:
     """Return None if this replica must leave seals and steps to those of the earlier release."""
     upgraded_count = sum(health.rule_version == RULE_VERSION for health in replicas)
-    if view.max_rule_version >= RULE_VERSION or upgraded_count == len(replicas):
+    if view.max_rule_version >= RULE_VERSION:
         return RULE_VERSION
-    if view.max_rule_version in RULES and view.roster.requires_certificates:
+    if view.max_rule_version in RULES and not (upgraded_count == len(replicas) and view.roster.requires_certificates):
         return view.max_rule_version
     if 2 * upgraded_count <= len(replicas):
         return None
