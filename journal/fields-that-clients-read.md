@@ -13,7 +13,9 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | | `parameters`, `pending_count`, `is_starving` | Hint | They set the times of polls and submits. S comes from the roster |
 | | `snapshot_version`, `oldest_version` | Hint | They select among routes, each of which is verified. A failed route demotes the replica |
 | | `lost_versions` | Hint | An intermediate version is not announced or evaluated |
-| | `last_sequence` | Checked | A starting trainer asks two replicas if its state directory differs |
+| | `last_sequence` | Checked | A starting trainer asks two replicas. A false one in a later poll can make a private trainer pause |
+| | `submit_interval_seconds` | Hint | It counts up to 20 s |
+| | `is_storage_active`, `unreachable_storage_ids`, `denied_storage_fingerprints` | Hint | They select among the roster's nodes and the replicas |
 | Submit | Acknowledgement | Certified | Invalid cosignatures are removed, as from a head |
 | | `expected` offset, upload progress | Hint | Three offsets for each attempt; progress counts up to the body's size |
 | Any request | Final refusal, its `expected` value | Checked | Two replicas agree. A trainer also asks for the certified outcome |
@@ -25,9 +27,11 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | Snapshot | Chunk hashes, version | Certified | The choice of the snapshot is checked against the head's chain |
 | Model certificate | All | Certified | |
 | Blob, block of records, from a replica, node or relay | All | Checked | By hash |
+| `/v1/update-batches` | Envelopes | Checked | Each requested one by its ID, and the others are dropped. One that is absent is then requested singly |
+| `/v1/slices` of a storage node | Bundles | Checked | The assembled envelope by its ID and its trainer's signature. One that fails is read from a replica |
 | Manifests | For a route | Checked | They lead to the head |
-| | A single one, and the pages of an audit | Checked | Two replicas agree, unless only one answers |
-| | Other ranges | Open | `follow` reads earlier rollbacks this way. The aggregator's report is bound to the head before it is signed |
+| | A single one, and the pages of an audit or of `follow` | Checked | Two replicas agree, unless only one answers |
+| | Those of an aggregator's report | Checked | They must link each verified version to the signed head |
 | Verification reports | `reports`, lost numbers | Certified | With a nonce |
 | | `first_retained_version` | Hint | A version that it hides stays unverified in the verdict. An aggregator takes the lowest of two |
 | | A member's own report | Checked | Two replicas agree |
@@ -35,10 +39,12 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | Pin list | All | Certified | With a nonce. After a false `not_found`, the request is unsigned, and so has no effect |
 | Rollback request | The new version | Checked | It is within 1,024 versions of the head, and two replicas agree, unless only one is reachable. The command then waits for that version's manifest |
 | Pin, unpin, reset, roster change | Success | Checked | The certified state must show it |
-| Evaluation receipt | Alarm, best version | Open | Only the trainer's log and `holdout.json` show them |
+| Evaluation receipt | An alarm, with its best version | Certified | The state confirms each new one |
+| | No alarm, with its best version | Open | Only the trainer's log and `holdout.json` show them. A certificate for each report would cost a round of signatures per trainer |
 | Status | Evaluation, pins, `mismatched_versions` | Certified | In `status`, `dashboard` and `follow`, while a quorum answers |
 | | Replicas' states | Checked | By most URLs |
-| | Counts, rates, explanations, missing copies, `unpin_counts`, `lost_roster_hashes` | Open | They can cause a false warning or audit finding, or hide one |
+| | Missing copies, in an audit | Checked | The replica with the median number of findings counts, and of two the worse |
+| | Counts, rates, explanations, `unpin_counts`, `lost_roster_hashes` | Open | They can cause a false warning, or hide one |
 | Storage node | Registration results | Hint | The trainer verifies the acknowledgement |
 | | Refusal | Hint | The client goes on to other nodes and to the replicas |
 

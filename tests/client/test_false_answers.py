@@ -15,18 +15,22 @@ from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
 from tests.support.trainers import SINGLE_UPDATE, roll_back
 from volary.aggregator.reports import VersionResult, publish_results
 from volary.client.download import LocalModel, download_version, fetch_genesis
+from volary.client.responses import decode_json
 from volary.client.transport import Request
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.operations.audit import AuditScope, audit_store
 from volary.operations.chain_checker import FindingCode
+from volary.operations.durability import find_durability_problems
+from volary.operations.following import fetch_is_undone
 from volary.operations.status import confirm_status, fetch_mismatches
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.messages import RollbackRequest
+from volary.protocol.evaluation import AlarmKind, EvaluationReceipt
+from volary.protocol.messages import RollbackRequest, Status
 from volary.protocol.roster import Roster, Signature, Signed
 from volary.store.config import RetentionConfig
 
@@ -215,6 +219,64 @@ async def test_status_shows_an_alarm_although_its_certificate_is_delayed(cluster
     monkeypatch.setattr(client, method_name, AsyncMock(side_effect=TimeoutError))
     status = await confirm_status(client, replace(await client.get_status(), mismatched_versions={}))
     assert status.mismatched_versions == {AGGREGATOR_ID: ((3, 3),)}
+
+
+async def receive_false_receipt(cluster, receipt):
+    async def answer_report(request, forward):
+        return msgspec.json.encode(receipt) if request.path == "/v1/evaluation" else await forward(request)
+
+    client = await connect_through_liar(cluster, cluster.trainer_ids[0], answer_report)
+    return await client.send_evaluation_report(Signed(b"", b"", b""))
+
+
+async def test_false_alarm_in_a_receipt_is_not_returned(cluster):
+    receipt = await receive_false_receipt(cluster, EvaluationReceipt(2, (AlarmKind.BACKDOOR,), 0))
+    assert (receipt.alarms, receipt.best_version) == ((), None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receipt without an alarm has no certificate")
+async def test_false_best_version_in_a_receipt_is_not_returned(cluster):
+    assert (await receive_false_receipt(cluster, EvaluationReceipt(2, (), 0))).best_version is None
+
+
+async def connect_to_false_status(cluster, monkeypatch, **fields):
+    reporter, client = cluster.replicas[0].status_reporter, await cluster.connect(cluster.admin_id)
+    get_status = reporter.get_status
+    monkeypatch.setattr(reporter, "get_status", lambda *arguments: replace(get_status(*arguments), **fields))
+    prefer_first_replica(cluster, client)
+    await wait_until(lambda: all(item.status_reporter.get_status().is_current for item in cluster.replicas.values()))
+    return client
+
+
+async def test_one_replica_cannot_invent_missing_copies_for_an_audit(cluster, monkeypatch):
+    monkeypatch.setattr("volary.operations.durability._STATUS_TIMEOUT_SECONDS", 60)
+    client = await connect_to_false_status(cluster, monkeypatch, unrecoverable_versions=((1, 2),))
+    assert "unrecoverable" not in [problem.code for problem in await find_durability_problems(client)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no quorum signs the counts")
+async def test_false_count_in_a_status_is_not_returned(cluster, monkeypatch):
+    client = await connect_to_false_status(cluster, monkeypatch, trainer_count=99)
+    status = decode_json(await client._read_path(cluster.urls[0], "/v1/status"), Status)
+    assert (await confirm_status(client, status)).trainer_count == len(cluster.trainer_ids)
+
+
+async def test_follow_finds_a_rollback_that_one_replica_omits(cluster):
+    async def omit_rollbacks(request, forward):
+        body = await forward(request)
+        if request.path.startswith("/v1/manifests?first=3&last=5"):
+            page = decode_object(zlib.decompress(body), list[bytes])
+            for index in (1, 2):
+                manifest = decode_object(page[index], Manifest)
+                seal = replace(manifest.seal, rollback=msgspec.UNSET)
+                page[index] = encode_object(replace(manifest, seal=seal, parent=compute_hash(page[index - 1])))
+            return zlib.compress(encode_object(page))
+        return body
+
+    assert await roll_back(cluster, 1) == 4
+    await cluster.commit_versions()
+    assert await roll_back(cluster, 5) == 6
+    assert await fetch_is_undone(await connect_through_liar(cluster, cluster.admin_id, omit_rollbacks), 2, 6)
 
 
 async def test_false_number_of_a_rollback_is_not_returned(cluster, monkeypatch):

@@ -6,15 +6,20 @@ import itertools
 import random
 import struct
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import AGGREGATOR_ID, wait_until
 from tests.support.mutations import ENDLESS, LyingServer, list_mutations
 from tests.support.storage import ShardedCluster
+from volary.client.failover import Endpoint
+from volary.client.sliced_updates import assemble_updates
+from volary.client.transport import Request
 from volary.protocol import storage as messages
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.update import decode_envelope
 from volary.store.shards.interim_answers import MAX_INTERIM_COUNT
 from volary.store.shards.inventories import _Follower
 from volary.store.shards.rounds import Rounds
@@ -73,6 +78,35 @@ def list_streams(true_body, mutations):
         b"\0\xff\xff\xff\xff" + true_body,
         stream,
     ]
+
+
+async def test_mutated_slices_or_batch_give_an_aggregator_only_true_updates(store):
+    cluster, rng, [(update_id, _)] = store.cluster, random.Random(SEED), store.masks
+    expected = {update_id: await wait_until(lambda: store.storage.fetch_envelope(update_id))}
+    client, bodies, lie = await cluster.connect(AGGREGATOR_ID), {}, None
+    await client.follow_roster((await client.poll_head()).response.roster_hash)
+
+    async def read_slices(url, body):
+        if url not in bodies:
+            request = Request("POST", messages.SLICES_PATH, body)
+            bodies[url] = await client._storage_transport.send_request(url, request, 60)
+        return lie if lie is not None and url == store.liar.url else bodies[url]
+
+    async def assemble_update():
+        endpoints = [Endpoint(spec.url, 0) for spec in cluster.storage_specs]
+        return await assemble_updates(endpoints, read_slices, client.verifier, [update_id])
+
+    def check_envelopes(envelopes):
+        assert list(map(decode_envelope, envelopes.values())) in ([], [decode_envelope(expected[update_id])])
+
+    assert await assemble_update() == expected
+    for lie in list_mutations(bodies[store.liar.url], rng):  # noqa: B007
+        check_envelopes(await assemble_update())
+    client.timeout = 0
+    for body in (encode_object(expected), *list_mutations(encode_object(expected), rng)):
+        client._transport.send_request = AsyncMock(return_value=body)
+        with contextlib.suppress(IntegrityError):
+            check_envelopes(await client.get_update_batch([update_id]))
 
 
 async def test_mutated_answer_changes_no_result(store):

@@ -52,6 +52,25 @@ def test_false_last_sequence_in_the_first_poll_drops_no_work(tmp_path, monkeypat
             monkeypatch.setattr(StoreClient, "poll_head", poll_false_head)
 
 
+def test_false_last_sequence_that_equals_an_outdated_directorys_drops_no_work(tmp_path, monkeypatch):
+    poll_head = StoreClient.poll_head
+
+    async def poll_false_head(*arguments):
+        head = await poll_head(*arguments)
+        return replace(head, response=replace(head.response, last_sequence=0))
+
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster:
+        cluster.call(cluster.commit_versions())
+        monkeypatch.setattr(StoreClient, "poll_head", poll_false_head)
+        with RecordedTrainer(cluster) as trainer:
+            trainer.synchronize()
+            trainer.flat += 1
+            trainer.submit()
+            outcome = trainer.flush(60)
+            assert not trainer.select_events(RefusalEvent)
+            assert outcome.state is UpdateState.MERGED
+
+
 @pytest.mark.parametrize(("later_version_count", "hides_outcome"), [(0, False), (0, True), (2, False), (2, True)])
 def test_update_that_commits_before_its_acknowledgement_has_its_outcome(
     tmp_path, monkeypatch, later_version_count, hides_outcome

@@ -10,6 +10,7 @@ from volary.protocol.version_ranges import format_ranges
 
 INVENTORY_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.2
+_STATUS_TIMEOUT_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -26,11 +27,23 @@ async def find_durability_problems(client: StoreClient) -> list[DurabilityProble
     """A replica reports no copies until its first inventory, so a failure waits for the missing inventories."""
     deadline = time.monotonic() + INVENTORY_TIMEOUT_SECONDS
     while True:
-        problems = _list_problems(status := await client.get_status())
+        problems = _list_problems(status := await _fetch_median_status(client))
         is_final = all(health.inventory for health in status.replicas) or time.monotonic() > deadline
         if is_final or not any(problem.is_failure for problem in problems):
             return problems
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+async def _fetch_median_status(client: StoreClient) -> Status:
+    """No quorum signs the copies, so one replica of three must neither invent nor hide a failure."""
+
+    def get_severity(status: Status) -> tuple[int, int]:
+        problems = _list_problems(status)
+        return sum(problem.is_failure for problem in problems), len(problems)
+
+    answers = await client.list_statuses(_STATUS_TIMEOUT_SECONDS)
+    statuses = sorted((status for status in answers if status.is_current), key=get_severity)
+    return statuses[len(statuses) // 2] if statuses else await client.get_status()
 
 
 def _list_problems(status: Status) -> list[DurabilityProblem]:

@@ -126,7 +126,7 @@ async def fetch_is_undone(client: StoreClient, version: int, rollback_version: i
     if rollback_version <= version or (rollback := (await fetch_manifest(client, rollback_version)).rollback) is None:
         return False
     ancestor, rollbacks = rollback.version, []
-    async for page in client.iterate_manifests(version + 1, ancestor):
+    async for page in client.iterate_manifests(version + 1, ancestor, is_confirmed=True):
         manifests = (decode_object(encoded, Manifest) for encoded in page)
         rollbacks += [(item.version, item.rollback.version) for item in manifests if item.rollback]
     for own_version, restored_version in reversed(rollbacks):

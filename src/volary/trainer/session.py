@@ -189,11 +189,8 @@ class Session:
         shared, directory = self.shared, self.shared.directory
         head = await shared.call_store("poll", shared.client.poll_head)
         directory.check_genesis(head.manifest.genesis_hash)
-        if head.response.last_sequence != directory.get_last_sequence():  # It is one replica's word.
-            sequence = await shared.call_store("poll", shared.client.fetch_last_sequence)
-            head = msgspec.structs.replace(
-                head, response=msgspec.structs.replace(head.response, last_sequence=sequence)
-            )
+        sequence = await shared.call_store("poll", shared.client.fetch_last_sequence)  # A poll has one replica's word.
+        head = msgspec.structs.replace(head, response=msgspec.structs.replace(head.response, last_sequence=sequence))
         # Saved work belongs to one sequence number, and the store accepts one update for each.
         run_id = directory.record.run_id
         if directory.record.witness.head is None or not await self._is_known_sequence(head.response.last_sequence):
