@@ -19,6 +19,7 @@ Every response is decoded against a schema, and one that fails is no answer. `st
 | | `heartbeat_seconds` | Checked | Only for other replicas of the roster, and a pair counts with the slower of its two reports |
 | | `rule_version`, `inventory.oldest_version` | Checked | One vote for a majority |
 | | `head_version`, the rest of `inventory` | Checked | One vote for "a majority has a snapshot". Otherwise only shown |
+| | `save_seconds` | Harmless | It can lengthen the submit interval, to at most 20 s |
 | | `unreachable_storage_ids` | Harmless | Selects whom to ask for an update |
 | | `is_metadata_leader`, `free_disk_bytes`, `etcd_error` | Harmless | Only shown |
 | Contacts | Member IDs | Checked | The roster lists them |
@@ -31,7 +32,7 @@ Every response is decoded against a schema, and one that fails is no answer. `st
 | Push, confirmation | Success | Checked | One vote for a majority |
 | History | Manifests, records | Checked | By hash, from the certified head |
 | Checkpoint | Segments | Certified | `CheckpointStatement` |
-| Segment part | Bytes | Checked | By hash, from the checkpoint |
+| Segment part | Bytes | Checked | By hash, from the checkpoint. Its size after decompression is limited |
 | Locations | Ordinals, positions | Harmless | At most 16 are read. They never prove an absence |
 | Snapshot | `version`, number of chunks | Checked | Against the request, the chain and the genesis |
 | | `chunk_hashes` | Checked | Dropped if a replica refutes its `ModelStatement` and no quorum confirms it. A majority's description replaces it later |
@@ -54,6 +55,7 @@ Every response is decoded against a schema, and one that fails is no answer. `st
 | Answer | Fields | Mark | How |
 |---|---|---|---|
 | Inventory | `masks` | Checked | One copy among three. Their number is limited |
+| | Interim answers | Checked | As the final one. At most 128, within its size limit and deadline |
 | | `log_id`, `cursor`, `is_partial`, disk and gateway state | Harmless | They concern only the sender |
 | Read | Bundles | Checked | By the slice root, the update's ID and its trainer's signature |
 | Push, copy | Success | Checked | One copy among three |
@@ -70,13 +72,13 @@ Every response is decoded against a schema, and one that fails is no answer. `st
 | | Its `sequence`, once the update has an outcome | Harmless | No record holds it. The ID covers it, and only the trainer reads it, to compare it with its own |
 | | `nonce`; an outcome's `is_payload_missing` | Harmless | The client chooses the first. The second makes a trainer send the same bytes again |
 | Witness | Head, acknowledgement | Certified | `base_version` only shortens a successful search |
-| Pushed blob or bundle | Bytes | Checked | By hash, and an update by its trainer's signature. **Nothing limits the disk space** of chain blobs that no version names |
+| Pushed blob or bundle | Bytes | Checked | By hash, and an update by its trainer's signature. Blobs that no version names have a [quota](bugs/replica-filled-its-peers-disks.md) |
 | Registration | Header, signature | Certified | By the trainer. The copies come from the inventories |
 | Heartbeat | `url` | Harmless | Asked for a roster, which is checked. Before a first start, it can keep a store from being created |
 | | `epoch` | Harmless | A caller of an earlier epoch receives the proof of the current one, if that epoch's last roster lists it |
 | Proof of a later epoch | Roster, head | Certified | By the authority, and by a majority of that roster |
 | Supervisor's request | `member_id` | Checked | Against the caller's certificate |
-| | Operation | Checked | A replica can remove only its own stopped voter, or a learner. So it **can keep another from rejoining** |
+| | Operation | Checked | A replica can remove only its own stopped voter, or a learner. So it **can keep another from rejoining**, as it can through its own etcd member |
 | Replica's call to a node | Copy orders, step inputs | Harmless | Copies are verified, and outputs are keyed by the hashes of their inputs |
 | | `denied_fingerprints` | Checked | Two replicas must agree |
 | Ledger | All | See [security](../docs/security.md#what-one-lying-replica-can-still-do) | |

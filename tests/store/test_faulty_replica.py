@@ -385,7 +385,6 @@ async def test_trainers_poll_proves_the_outcome_of_an_update_that_it_did_not_nam
     assert (await client.poll_head(1, is_starving=False)).response.outcome is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing limits the blobs that a replica pushes")
 async def test_blob_that_no_version_names_does_not_use_the_disk_reserve(cluster):
     replica, data = cluster.replicas[1], b"no manifest, record or roster"
     replica.archive.lacks_space_for_rollback = True

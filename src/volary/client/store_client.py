@@ -59,7 +59,7 @@ from volary.protocol.blobs import UPDATE_BATCHES_PATH, BlobKind, verify_blob
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
-from volary.protocol.evaluation import EvaluationReceipt, EvaluationReset
+from volary.protocol.evaluation import AlarmKind, EvaluationReceipt, EvaluationReset
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
     Acknowledgement,
@@ -150,6 +150,8 @@ class StoreClient:
             self._trust.trusted.quorum.threshold if self._trust.trusted else math.inf
         )
         self._cached_manifest = b""
+        self._confirmed_alarms: tuple[tuple[AlarmKind, ...], int | None] = (), None
+        """Of the last receipt, with its best version."""
         self._fresh_head_time = -math.inf
         self._fresh_outcome = "", -math.inf
         """The last polled update, and when it was first polled or its outcome was last proven."""
@@ -220,7 +222,7 @@ class StoreClient:
                 admissions.get_waited_seconds(),
             )
             request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
-            request.server_fingerprints, request.max_size = self.replica_list.fingerprints, MAX_MESSAGE_SIZE
+            request.server_fingerprints = self.replica_list.fingerprints
             request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
             request.body_offset = offset
             if is_storage:
@@ -255,9 +257,7 @@ class StoreClient:
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
         async def send_padding(url: str, padding_size: int) -> None:
-            request = _create_request(
-                "POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0
-            )
+            request = Request("POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0)
             transport = self._storage_transport if url in self.storage.nodes.urls else self._transport
             await transport.send_request(url, request, self.replicas.get_abort_timeout())
 
@@ -276,7 +276,7 @@ class StoreClient:
 
     async def register_updates(self, registrations: list[Registration], rotation: int) -> list[RegistrationResult]:
         """For a storage node. The acknowledgements are not verified: their trainers do that."""
-        request = _create_request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
+        request = Request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
 
         async def attempt(url: str, stall_timeout: float) -> list[RegistrationResult]:
             start_time = time.monotonic()
@@ -341,7 +341,7 @@ class StoreClient:
                 nonce=secrets.token_hex(16) if needs_nonce else "",
                 cached_head=compute_hash(cached_head.body) if cached_head else None,
             )
-            request = _create_request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
+            request = Request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
             request.server_fingerprints = server_fingerprints
             await self._present_witness_if_due(url, stall_timeout)
             body = await self._transport.send_request(url, request, stall_timeout)
@@ -446,7 +446,8 @@ class StoreClient:
         """For an aggregator. Return the verified envelopes that the storage nodes deliver; `get_blob` has the rest."""
 
         async def read_slices(url: str, body: bytes) -> bytes:
-            request = Request("POST", SLICES_PATH, body, server_fingerprints=self.storage.fingerprints)
+            request = Request("POST", SLICES_PATH, body, max_size=MAX_RESPONSE_SIZE)
+            request.server_fingerprints = self.storage.fingerprints
             async with asyncio.timeout(_SLICE_READ_SECONDS):
                 return await self._storage_transport.send_request(url, request, self.storage.nodes.get_abort_timeout())
 
@@ -458,7 +459,7 @@ class StoreClient:
         """Return verified envelopes of any of `update_ids`, by ID. Only `get_blob` can tell that one is missing."""
 
         async def attempt(url: str, stall_timeout: float) -> dict[str, bytes]:
-            request = Request("POST", UPDATE_BATCHES_PATH, encode_object(update_ids))
+            request = Request("POST", UPDATE_BATCHES_PATH, encode_object(update_ids), max_size=MAX_RESPONSE_SIZE)
             envelopes = decode_object(await self._transport.send_request(url, request, stall_timeout), dict[str, bytes])
             envelopes = {update_id: envelopes[update_id] for update_id in update_ids if update_id in envelopes}
             for update_id, envelope in envelopes.items():
@@ -474,7 +475,7 @@ class StoreClient:
         """
 
         async def read_copy(member: Member) -> bytes | None:
-            request = Request("GET", f"/v1/blobs/{BlobKind.UPDATE}/{update_id}")
+            request = Request("GET", f"/v1/blobs/{BlobKind.UPDATE}/{update_id}", max_size=MAX_RESPONSE_SIZE)
             request.server_fingerprints = member.fingerprints
             for url in sorted(self.replicas.urls, key=lambda url: url != member.url):
                 with contextlib.suppress(IntegrityError, RefusalError, UnavailableError):
@@ -514,7 +515,7 @@ class StoreClient:
         """Return a quorum's statement that the version of `manifest` has the parameters with `model_hash`."""
         epoch, manifest_hash = (await self.poll_head()).head.epoch, compute_hash(encode_object(manifest))
         statement = ModelStatement(epoch, manifest.genesis_hash, manifest.version, manifest_hash, model_hash)
-        request = _create_request("POST", "/v1/model-certificates", msgspec.json.encode(statement))
+        request = Request("POST", "/v1/model-certificates", msgspec.json.encode(statement))
 
         async def attempt(url: str, stall_timeout: float) -> ModelCertificate:
             await self._trust.fetch_roster(url)
@@ -552,7 +553,7 @@ class StoreClient:
         if superseded := self._trust.superseded_roster:
             with contextlib.suppress(RefusalError):
                 await self._call(
-                    _create_request("PUT", "/v1/lost-rosters", msgspec.json.encode(superseded), _SLOW_CALL_SECONDS)
+                    Request("PUT", "/v1/lost-rosters", msgspec.json.encode(superseded), _SLOW_CALL_SECONDS)
                 )
             self._trust.superseded_roster = None
         self._roster_hash = compute_roster_hash(signed)
@@ -592,7 +593,7 @@ class StoreClient:
 
     async def put_roster(self, signed: Signed) -> None:
         path = "/v1/roster?allows_update_loss=true" if self.allows_update_loss else "/v1/roster"
-        request = _create_request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        request = Request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
         if self._trust.trusted is None:
             await self.get_roster()
         if self._trust.trusted is not None and self._trust.trusted.quorum.threshold == 1:
@@ -635,7 +636,7 @@ class StoreClient:
             except RefusalError as error:
                 if error.reason is not Reason.NOT_FOUND:  # The store is still being upgraded from release 0.8.0.
                     raise
-            return _create_request("PUT" if is_pinned else "DELETE", f"/v1/pins/{version}", body, _SLOW_CALL_SECONDS)
+            return Request("PUT" if is_pinned else "DELETE", f"/v1/pins/{version}", body, _SLOW_CALL_SECONDS)
 
         async def is_applied(state: StateStatement) -> bool:
             return version == 0 or (version in state.pins) == is_pinned
@@ -643,9 +644,15 @@ class StoreClient:
         await self._apply_change(create_request, is_applied)
 
     async def send_evaluation_report(self, report: Signed) -> EvaluationReceipt:
-        return await self._call_json(
-            _create_request("POST", "/v1/evaluation", msgspec.json.encode(report)), EvaluationReceipt
-        )
+        """A receipt is one replica's word, so a quorum must confirm each new alarm and the best version beside it."""
+        request = Request("POST", "/v1/evaluation", msgspec.json.encode(report))
+        receipt = await self._call_json(request, EvaluationReceipt)
+        if receipt.alarms and (receipt.alarms, receipt.best_version) != self._confirmed_alarms:
+            state = await self.get_state()
+            alarms = tuple(dict.fromkeys(alarm.kind for alarm in state.evaluation.active_alarms))
+            receipt = msgspec.structs.replace(receipt, alarms=alarms, best_version=state.best_version)
+        self._confirmed_alarms = receipt.alarms, receipt.best_version
+        return receipt
 
     async def reset_evaluation(self) -> None:
         head_version = (await self.poll_head()).head.version
@@ -654,7 +661,7 @@ class StoreClient:
             return state.evaluation_reset_version >= head_version
 
         body = msgspec.json.encode(self._signer.sign(EvaluationReset(head_version), self.verifier.chain_id))
-        await self._apply_change(_create_request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
+        await self._apply_change(Request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
 
     async def get_version_updates(self, version: int) -> VersionUpdates:
         return await self._call_json(
@@ -664,7 +671,7 @@ class StoreClient:
     async def get_record_block(self, version: int) -> bytes | None:
         """Return the unverified block with the record of `version`, or None unless the replica has archived it."""
         try:
-            return await self._call(Request("GET", f"/v1/versions/{version}/block"))
+            return await self._call(Request("GET", f"/v1/versions/{version}/block", max_size=MAX_RESPONSE_SIZE))
         except RefusalError as error:
             if error.reason is not Reason.NOT_FOUND:
                 raise
@@ -693,7 +700,7 @@ class StoreClient:
 
     async def put_verification_report(self, signed: Signed) -> None:
         """Return once two replicas hold `signed`, or a later report of its signer."""
-        request = _create_request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        request = Request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
 
         async def attempt(url: str, stall_timeout: float) -> None:
             await self._transport.send_request(url, request, stall_timeout)
@@ -714,7 +721,7 @@ class StoreClient:
             await self.get_roster()
         approval = RollbackApproval(request.version, request.head_version)
         request = msgspec.structs.replace(request, approval=self._signer.sign(approval, self.verifier.chain_id))
-        message = _create_request("POST", "/v1/rollbacks", msgspec.json.encode(request), 4 * _SLOW_CALL_SECONDS)
+        message = Request("POST", "/v1/rollbacks", msgspec.json.encode(request), 4 * _SLOW_CALL_SECONDS)
 
         async def attempt(url: str, stall_timeout: float) -> int:
             version = decode_json(await self._transport.send_request(url, message, stall_timeout), int)
@@ -746,7 +753,7 @@ class StoreClient:
 
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
-        await self._call(_create_request("POST", "/v1/witness", encode_witness(self.verifier, witness or self.witness)))
+        await self._call(Request("POST", "/v1/witness", encode_witness(self.verifier, witness or self.witness)))
 
     async def _call(self, request: Request) -> bytes:
         return await self.replicas.call_any(
@@ -811,7 +818,8 @@ class StoreClient:
     async def _read_manifest_page(
         self, url: str, stall_timeout: float, first: int, last: int, parent_hash: str | None
     ) -> list[bytes]:
-        request = Request("GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true")
+        path = f"/v1/manifests?first={first}&last={last}&is_compressed=true"
+        request = Request("GET", path, max_size=MAX_RESPONSE_SIZE)
         page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout), last - first + 1)
         if not 0 < len(page) <= last - first + 1:
             raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
@@ -836,7 +844,7 @@ class StoreClient:
 
     async def _send_witness(self, url: str, stall_timeout: float) -> None:
         if self.witness.head or self.witness.acknowledgement:
-            request = _create_request("POST", "/v1/witness", encode_witness(self.verifier, self.witness))
+            request = Request("POST", "/v1/witness", encode_witness(self.verifier, self.witness))
             await self._transport.send_request(url, request, stall_timeout)
 
     async def _report_fork(self, url: str, stall_timeout: float) -> None:
@@ -862,11 +870,6 @@ class StoreClient:
         self.storage.record_head(verified.head.version, verified.response)
         self.witness = Witness(verified.response.head, self.witness.acknowledgement, verified.response.manifest)
         return verified
-
-
-def _create_request(method: str, path: str, body: bytes | None = None, wait_seconds: float = 0.0) -> Request:
-    """For a response that does not grow with the store."""
-    return Request(method, path, body, wait_seconds, max_size=MAX_MESSAGE_SIZE)
 
 
 def _rank_status(status: Status) -> float:

@@ -17,7 +17,7 @@ from yarl import URL
 from volary.client.connection_pool import Connection, ConnectionPool
 from volary.client.http_response import ResponseParser
 from volary.client.proxies import list_proxies
-from volary.client.responses import MAX_RESPONSE_SIZE, decode_json
+from volary.client.responses import MAX_MESSAGE_SIZE, decode_json
 from volary.client.transfer_meter import SILENCE_SECONDS, TransferMeter, current_meter
 from volary.concurrency import cancel_tasks
 from volary.protocol.encoding import Buffer
@@ -61,7 +61,8 @@ class Request:
     """How long the server may hold the request before the stall timeout starts."""
     received: bytearray | None = None
     """The part of the response body that earlier attempts received. The request resumes after it and extends it."""
-    max_size: int = MAX_RESPONSE_SIZE
+    max_size: int = MAX_MESSAGE_SIZE
+    """Of the response body. A request for anything that grows with the store or the model states its own."""
     server_fingerprints: Collection[str] = ()
     """Unless it is empty, the request is sent only to a server with one of these certificates."""
     progress_path: str | None = None

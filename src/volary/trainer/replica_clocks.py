@@ -5,7 +5,7 @@ import contextlib
 
 import msgspec
 
-from volary.client.responses import decode_json
+from volary.client.responses import MAX_DOCUMENT_SIZE, decode_json
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request
 from volary.protocol.errors import UnavailableError, VolaryError
@@ -31,7 +31,7 @@ class ClockReadingClient(StoreClient):
         return sorted(times, reverse=True)[len(replicas) // 2]
 
     async def _fetch_time(self, replica: Member) -> float | None:
-        request = Request("GET", "/v1/dashboard")
+        request = Request("GET", "/v1/dashboard", max_size=MAX_DOCUMENT_SIZE)
         request.server_fingerprints = replica.fingerprints
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self.timeout):

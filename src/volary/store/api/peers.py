@@ -36,6 +36,7 @@ from volary.store.ledger.membership import Membership
 from volary.store.monitoring.contacts import Contacts
 from volary.store.peers.calls import MAX_PUSH_BYTES
 from volary.store.peers.limits import BLOB_LIMITS
+from volary.store.peers.push_quota import PushQuota
 from volary.store.peers.replication import MAX_SEARCH_COUNT, ReplicatedBlobs
 from volary.store.recovery.omitted_replicas import EpochProof, OmittedReplicas
 from volary.store.retention.archive import Archive
@@ -89,6 +90,7 @@ class PeerApi:
     membership: Membership
     contacts: Contacts
     check_free_space: Callable[[], None]
+    push_quota: PushQuota
     supervisor: EtcdSupervisor | None
     omitted_replicas: OmittedReplicas
     get_health: Callable[[], ReplicaHealth]
@@ -151,8 +153,9 @@ class PeerApi:
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
         # The reserve is for etcd and for the commits that let retention free space.
-        if all(blob.kind is BlobKind.UPDATE for blob in blobs):
+        if any(blob.kind is BlobKind.UPDATE for blob in blobs):
             self.check_free_space()
+        await self.push_quota.charge_blobs(caller.member_id, blobs)
         await self.blobs.store_locally(*blobs)
         return create_empty_response()
 

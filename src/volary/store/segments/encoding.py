@@ -24,8 +24,12 @@ from volary.store.segments.catalog import Segment
 BLOCK_VERSION_COUNT = 32
 MANIFEST_PART = 0
 
+MAX_RECORD_BYTES = 4 * 2**20
+"""Of a record that another member sends. One with an update of each of 10,000 trainers has under 3 MB."""
+
 _MAX_PART_BYTES = 2**30
 """After decompression."""
+_MAX_FRAME_OVERHEAD = 2**12
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(6, window_log=23)
 """The window spans several records, so a row of the rule's state that a version leaves unchanged costs nothing."""
 _Items = Annotated[list[memoryview], msgspec.Meta(max_length=2**16)]
@@ -95,18 +99,29 @@ def decode_record(items: Sequence[memoryview], manifests: SegmentManifests, posi
 
 
 def unpack_block(part: bytes) -> list[bytes]:
-    """Return the records, which the caller must verify."""
-    return list(map(_unpack_record, decompress_items(part)[:BLOCK_VERSION_COUNT]))
+    """Return the records of a block from another member, which the caller must verify."""
+    return list(map(_unpack_record, decompress_received_items(part, BLOCK_VERSION_COUNT)))
+
+
+def decompress_received_items(part: bytes, max_count: int) -> list[memoryview]:
+    """Like `decompress_items`, with limits on the memory of its decoding and on the disk space of its copy."""
+    items = decompress_items(part, BLOCK_VERSION_COUNT * MAX_RECORD_BYTES + _MAX_FRAME_OVERHEAD)
+    sizes = list(map(len, items))
+    if len(items) > max_count or max(sizes, default=0) > MAX_RECORD_BYTES:
+        raise IntegrityError(f"a part of a segment exceeds {max_count} items or {MAX_RECORD_BYTES} bytes per item")
+    if len(part) > 2 * sum(sizes) + _MAX_FRAME_OVERHEAD:
+        raise IntegrityError(f"a part of a segment has {len(part)} bytes for {sum(sizes)} bytes of content")
+    return items
 
 
 def _compress_items(items: Sequence[bytes]) -> bytes:
     return zstandard.ZstdCompressor(compression_params=_COMPRESSION).compress(encode_object(items))
 
 
-def decompress_items(part: bytes) -> list[memoryview]:
+def decompress_items(part: bytes, max_size: int = _MAX_PART_BYTES) -> list[memoryview]:
     try:
-        if not 0 < (size := zstandard.frame_content_size(part)) <= _MAX_PART_BYTES:
-            raise IntegrityError(f"a part of a segment has {size} bytes, the limit is {_MAX_PART_BYTES}")
+        if not 0 < (size := zstandard.frame_content_size(part)) <= max_size:
+            raise IntegrityError(f"a part of a segment has {size} bytes, the limit is {max_size}")
         return decode_object(zstandard.decompress(part), _Items)
     except zstandard.ZstdError as error:
         raise IntegrityError(f"a part of a segment is malformed: {error}") from error

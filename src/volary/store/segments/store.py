@@ -28,6 +28,7 @@ from volary.store.segments.encoding import (
     decode_manifests,
     decode_record,
     decompress_items,
+    decompress_received_items,
 )
 
 T = TypeVar("T")
@@ -119,6 +120,8 @@ class SegmentStore:
             cause = str(error)
 
         async def verify_part(body: bytes) -> tuple[bytes, T]:
+            max_count = segment.last - segment.first + 1 if index == MANIFEST_PART else BLOCK_VERSION_COUNT
+            await self._decode_part(lambda data: len(decompress_received_items(data, max_count)), body)
             return body, await self._decode_part(decode_part, body)
 
         if result := await self._peers.fetch_from_any(f"/v1/peer/segments/{segment.file_name}/{index}", verify_part):

@@ -31,6 +31,7 @@ from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.monitoring.metrics import Metrics
 from volary.store.peers.limits import BLOB_LIMITS, MAX_BYTES_PER_PEER, MIN_CALL_BYTES
+from volary.store.peers.push_quota import PushQuota
 from volary.store.server.replica import Replica
 
 
@@ -168,6 +169,13 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             membership=replica.membership,
             check_free_space=check_free_space,
+            push_quota=PushQuota(
+                ledger=replica.ledger,
+                chain=replica.chain,
+                blobs=replica.blobs,
+                verifier=replica.verifier,
+                is_disk_full=lambda: replica.is_disk_full,
+            ),
             contacts=replica.contacts,
             supervisor=replica.supervisor,
             omitted_replicas=replica.omitted_replicas,

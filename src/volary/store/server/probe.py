@@ -2,6 +2,7 @@
 
 import msgspec
 
+from volary.client.responses import MAX_DOCUMENT_SIZE
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
@@ -22,7 +23,7 @@ async def read_local_state(config: StoreConfig, timeout: float) -> tuple[str, st
     url = f"https://{f'[{host}]' if ':' in host else host}:{config.listen_port}"
     transport = Transport(create_client_context(config.credentials), REPLICA_DNS_NAME)
     try:
-        body = await transport.send_request(url, Request("GET", "/v1/status"), timeout)
+        body = await transport.send_request(url, Request("GET", "/v1/status", max_size=MAX_DOCUMENT_SIZE), timeout)
     except RefusalError as refusal:
         return "starting", refusal.message
     except UnavailableError as error:

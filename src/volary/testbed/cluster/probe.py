@@ -7,6 +7,7 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
+from volary.client.responses import MAX_RESPONSE_SIZE
 from volary.client.transport import Request, Transport
 from volary.configuration import Credentials
 from volary.identity.certificates import REPLICA_DNS_NAME
@@ -43,7 +44,9 @@ class ReplicaProbe:
         self._snapshot_version = -1
 
     async def get_blob(self, kind: BlobKind, name: str) -> bytes:
-        return await self._transport.send_request(self._url, Request("GET", f"/v1/blobs/{kind}/{name}"))
+        return await self._transport.send_request(
+            self._url, Request("GET", f"/v1/blobs/{kind}/{name}", max_size=MAX_RESPONSE_SIZE)
+        )
 
     async def is_leader(self) -> bool:
         with contextlib.suppress(RefusalError, UnavailableError):
@@ -116,7 +119,7 @@ class ReplicaProbe:
             self._history.record_event(ModelEvent(self._reader, snapshot.version, snapshot.model_hash))
 
     async def _get_json(self, path: str, response_type: type[T]) -> T:
-        body = await self._transport.send_request(self._url, Request("GET", path))
+        body = await self._transport.send_request(self._url, Request("GET", path, max_size=MAX_RESPONSE_SIZE))
         return msgspec.json.decode(body, type=response_type)
 
 

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from volary.client.download import download_version
+from volary.client.responses import MAX_RESPONSE_SIZE
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request
 from volary.codec.snapshot import describe_snapshot
@@ -24,7 +25,7 @@ class LocalBlobClient(StoreClient):
     """Reads blobs as a peer does. For any other member, a replica fetches what it lacks from the other replicas."""
 
     async def get_blob(self, kind: BlobKind, name: str, received: bytearray | None = None) -> bytes:
-        data = await self._call(Request("GET", f"/v1/peer/blobs/{kind}/{name}"))
+        data = await self._call(Request("GET", f"/v1/peer/blobs/{kind}/{name}", max_size=MAX_RESPONSE_SIZE))
         verify_blob(kind, name, data)
         return data
 
