@@ -1,16 +1,17 @@
 # An aggregator waited for round trips while its backlog expired
 
-**Found by** a run of the test bed on overloaded cores, in which 114 of 795 versions stayed unverified.
+**Found by** a run of the test bed on overloaded cores, in which 114 of 795 versions stayed unverified. At full size, with storage nodes 30 ms away and a version every 1.3 s,
+the aggregator verified about one version in four, at 27% of one core and far below its link's rate.
 
 **Cause.** The aggregator did one thing at a time. About once a second it published its report, which takes about a dozen requests in sequence, and it downloaded nothing while it computed.
-At a slow store, these waits exceed the time between two commits. That run was not profiled, so its share of them is unknown.
+A version itself needs over 20 round trips in sequence. These waits exceed the time between two commits.
 
-**Fix.** The report is published beside the recomputations. With a backlog of four versions, two are verified at a time.
+**Fix.** The report is published beside the recomputations. Up to eight versions are downloaded at a time, as many as fit into 1 GiB by the size of the last one. Their steps run one at a time.
 
 RESULT
 
 **Not fixed.** An aggregator whose link or cores are too slow still leaves gaps. Retention cannot wait for it, or a stopped one would fill the disks.
 
-**Cost.** With a backlog, the updates of two versions are in memory.
+**Cost.** Up to 1 GiB of updates in memory, and eight times as many requests in flight.
 
 **Tests.** `test_aggregator_verifies_a_backlog_beside_a_slow_download_and_a_slow_report` in `tests/operations/test_aggregator_progress.py`, which also has the open case.

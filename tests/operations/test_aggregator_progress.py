@@ -12,6 +12,7 @@ from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, wait_until
 from tests.support.restore import create_backup, lose_disks, restore_store, stop_replicas
 from tests.support.trainers import change_roster, revoke_member
 from volary.aggregator import remote
+from volary.aggregator.recomputation import find_mismatch
 from volary.aggregator.reports import VersionResult, publish_results
 from volary.client.failover import ReplicaSet
 from volary.concurrency import cancel_tasks
@@ -136,10 +137,12 @@ def test_payload_downloads_start_at_different_replicas(cluster, monkeypatch):
 
 
 def test_aggregator_verifies_a_backlog_beside_a_slow_download_and_a_slow_report(cluster, monkeypatch):
-    async def delay_first_version(client, manifest, thread_count):
-        if (version := decode_object(manifest, Manifest).version) == 1:
-            await wait_until(lambda: 2 in versions)
+    async def delay_second_version(client, manifest, *arguments):
+        if (version := decode_object(manifest, Manifest).version) == 2:
+            await wait_until(lambda: 7 in versions)
+        mismatch = await find_mismatch(client, manifest, *arguments)
         versions.append(version)
+        return mismatch
 
     async def delay_report(*arguments):
         await wait_until(lambda: len(versions) == 7)
@@ -148,7 +151,7 @@ def test_aggregator_verifies_a_backlog_beside_a_slow_download_and_a_slow_report(
     versions = []
     cluster.call(cluster.commit_versions(7))
     monkeypatch.setattr(remote, "REPORT_INTERVAL", 0)
-    monkeypatch.setattr(remote, "find_mismatch", delay_first_version)
+    monkeypatch.setattr(remote, "find_mismatch", delay_second_version)
     monkeypatch.setattr(remote, "publish_results", delay_report)
     verify_versions(cluster)
     assert sorted(versions) == list(range(1, 8))
@@ -164,7 +167,7 @@ def test_slow_aggregator_verifies_every_version(cluster):
 
 
 def test_aggregator_that_retention_overtakes_continues_with_the_newest_version(cluster, monkeypatch):
-    async def expire_first_version(client, manifest, thread_count):
+    async def expire_first_version(client, manifest, *_):
         manifests.append(manifest)
         if len(manifests) == 1:
             raise RefusalError(Reason.NOT_RETAINED, "the payloads were deleted during the download")
@@ -177,7 +180,7 @@ def test_aggregator_that_retention_overtakes_continues_with_the_newest_version(c
 
 
 def test_aggregator_that_is_behind_prefers_a_new_version_to_its_backlog(cluster, monkeypatch):
-    async def commit_during_verification(client, manifest, thread_count):
+    async def commit_during_verification(client, manifest, *_):
         manifests.append(manifest)
         if len(manifests) == 1:
             raise RefusalError(Reason.NOT_RETAINED, "the payloads were deleted during the download")

@@ -1,8 +1,10 @@
 """Recomputes a committed version from the objects that the store serves."""
 
+import asyncio
 import contextlib
 import functools
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 from volary.aggregation.registry import RULES
 from volary.aggregator.update_signatures import ForgedUpdateError, verify_update_signature
@@ -19,19 +21,34 @@ from volary.protocol.messages import SealedBuffer
 from volary.protocol.update import BufferEntry
 
 _DOWNLOADS_PER_REPLICA = 8
+_MAX_UNLOCKED_COUNT = 2
 _MIN_BATCHED_COUNT = 16
 _MAX_BATCHED_UPDATE_SIZE = 256 * 1024
 """A larger update's bytes cost a replica more than its request."""
 
 
-async def read_remote_blobs(client: StoreClient, kind: BlobKind, names: Sequence[str]) -> list[bytes]:
+@dataclass
+class SharedResources:
+    """Of concurrent recomputations."""
+
+    step_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    download_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """One version's single downloads already use most of the connections that a replica allows a member."""
+    buffer_bytes: int | None = None
+    """Of the updates of the last downloaded version."""
+
+
+async def read_remote_blobs(
+    client: StoreClient, kind: BlobKind, names: Sequence[str], download_lock: asyncio.Lock | None = None
+) -> list[bytes]:
     blobs = await client.get_sliced_updates(names) if kind is BlobKind.UPDATE else {}
     other_names = [name for name in names if name not in blobs]
     if kind is BlobKind.UPDATE and len(other_names) >= _MIN_BATCHED_COUNT:
         blobs |= await _read_small_updates(client, other_names)
         other_names = [name for name in other_names if name not in blobs]
     concurrency = _DOWNLOADS_PER_REPLICA * len(client.replicas.urls)
-    other_blobs = await map_concurrently(functools.partial(client.get_blob, kind), other_names, concurrency)
+    async with download_lock if download_lock and len(other_names) > _MAX_UNLOCKED_COUNT else asyncio.Lock():
+        other_blobs = await map_concurrently(functools.partial(client.get_blob, kind), other_names, concurrency)
     blobs.update(zip(other_names, other_blobs, strict=True))
     return [blobs[name] for name in names]
 
@@ -55,13 +72,15 @@ def list_entries(record: VersionRecord) -> list[BufferEntry]:
     return merged + [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.rejected]
 
 
-async def find_mismatch(client: StoreClient, encoded_manifest: bytes, thread_count: int) -> str | None:
+async def find_mismatch(
+    client: StoreClient, encoded_manifest: bytes, thread_count: int, resources: SharedResources | None = None
+) -> str | None:
     """Return how the version differs from its recomputation, or None. Raises RefusalError like `recompute_manifest`."""
     manifest = decode_object(encoded_manifest, Manifest)
     if manifest.seal is None:
         return "it has no seal"
     try:
-        recomputed = await recompute_manifest(client, manifest, thread_count)
+        recomputed = await recompute_manifest(client, manifest, thread_count, resources)
     except (FalseEntryError, ForgedUpdateError, InputError) as error:
         return str(error)
     if recomputed == encoded_manifest:
@@ -98,9 +117,11 @@ async def fetch_encoded_manifest(client: StoreClient, version: int) -> bytes:
     raise RefusalError(Reason.NOT_RETAINED, f"a restore of the store skipped the number {version}")
 
 
-async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_count: int = 4) -> bytes:
+async def recompute_manifest(
+    client: StoreClient, manifest: Manifest, thread_count: int = 4, resources: SharedResources | None = None
+) -> bytes:
     """Raise RefusalError `not_retained` if an input is deleted, or this release lacks the rule's version."""
-    seal = manifest.seal
+    seal, shared = manifest.seal, resources or SharedResources()
     if seal is None or manifest.parent is None:
         raise IntegrityError(f"version {manifest.version} has no seal or no parent")
     if seal.rule_version not in RULES:
@@ -109,8 +130,9 @@ async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_cou
 
     async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
         try:
-            blobs = await read_remote_blobs(client, kind, names)
-            if kind is BlobKind.UPDATE:
+            blobs = await read_remote_blobs(client, kind, names, shared.download_lock)
+            if kind is BlobKind.UPDATE and names:
+                shared.buffer_bytes = sum(map(len, blobs))
                 for update_id, envelope in zip(names, blobs, strict=True):
                     await verify_update_signature(client, seal, update_id, envelope)
             return blobs
@@ -122,4 +144,4 @@ async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_cou
 
     record = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
     buffer = SealedBuffer(manifest.parent, seal, tuple(list_entries(record)))
-    return (await compute_version(buffer, read_blobs, thread_count)).manifest
+    return (await compute_version(buffer, read_blobs, thread_count, shared.step_lock)).manifest

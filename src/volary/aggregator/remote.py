@@ -7,7 +7,7 @@ import asyncio
 import logging
 import time
 
-from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
+from volary.aggregator.recomputation import SharedResources, fetch_encoded_manifest, find_mismatch
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.client.store_client import StoreClient
 from volary.concurrency import cancel_tasks, run_periodically, run_until_error
@@ -23,9 +23,10 @@ REPORT_INTERVAL = 1.0
 REMINDER_INTERVAL = 60.0
 """Between two log lines for an alarm, and between two attempts at a version that could not be recomputed."""
 
-_MIN_BACKLOG = 4
-_BACKLOG_CONCURRENCY = 2
-"""One version is downloaded while another is computed. Each holds all its updates in memory."""
+_MAX_CONCURRENCY = 8
+"""Of versions. Each needs over 20 round trips in sequence, and has four requests in flight."""
+_MAX_BUFFERED_BYTES = 2**30
+"""Of the updates of those versions."""
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class RemoteAggregator:
         self._client = client
         self._signer = signer
         self._thread_count = thread_count
+        self._resources = SharedResources()
         self._unpublished_results: dict[int, VersionResult] = {}
         self._skipped_versions: set[int] = set()
         self._has_report = self._is_behind = False
@@ -64,18 +66,17 @@ class RemoteAggregator:
         publication: asyncio.Task[None] | None = None
         try:
             while versions or tasks:
-                while versions and len(tasks) < (1 if len(versions) < _MIN_BACKLOG else _BACKLOG_CONCURRENCY):
+                while versions and len(tasks) < self._get_concurrency():
                     version = versions.pop(-1 if self._is_behind else 0)
                     tasks[asyncio.create_task(self._verify_version(version))] = version
-                for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                done, _ = await asyncio.wait(tasks, timeout=HEAD_POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
                     # Once retention has overtaken a download, the next oldest version would expire during its own.
                     self._is_behind |= not task.result()
                     del tasks[task]
                 if time.monotonic() - report_time >= REPORT_INTERVAL:
-                    if self._is_behind:  # The listed versions expire while newer ones are committed.
-                        versions = [
-                            item for item in await self._list_unchecked_versions() if item not in tasks.values()
-                        ]
+                    if self._is_behind or (tasks and not versions):  # Versions are committed and expire meanwhile.
+                        versions = sorted({*await self._list_unchecked_versions()} - {*tasks.values()})
                     if publication is None or publication.done():
                         await (publication or asyncio.sleep(0))
                         publication = asyncio.create_task(self._publish_results())
@@ -85,6 +86,10 @@ class RemoteAggregator:
             await cancel_tasks([*tasks, *filter(None, [publication])])
         self._is_behind = False
         await self._publish_results()
+
+    def _get_concurrency(self) -> int:
+        size = self._resources.buffer_bytes
+        return max(1, min(_MAX_CONCURRENCY, _MAX_BUFFERED_BYTES // size)) if size else 1
 
     async def _list_unchecked_versions(self) -> list[int]:
         unpublished_versions = list(self._unpublished_results)  # They may be published after the read.
@@ -109,7 +114,7 @@ class RemoteAggregator:
         """Return False if the version cannot be recomputed."""
         try:
             manifest = await fetch_encoded_manifest(self._client, version)
-            mismatch = await find_mismatch(self._client, manifest, self._thread_count)
+            mismatch = await find_mismatch(self._client, manifest, self._thread_count, self._resources)
         except (RefusalError, IntegrityError) as error:
             logger.warning("version %d cannot be verified: %s", version, error, extra={"version": version})
             self._skipped_versions.add(version)

@@ -29,7 +29,10 @@ class FalseEntryError(IntegrityError):
     """A buffer entry names another trainer or base version than the update's own header."""
 
 
-async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_count: int = 1) -> StepResult:
+async def compute_version(
+    buffer: SealedBuffer, read_blobs: BlobReader, thread_count: int = 1, step_lock: asyncio.Lock | None = None
+) -> StepResult:
+    """Concurrent calls with one `step_lock` overlap only in their reads, since a step needs a model's memory."""
     seal = buffer.seal
     if seal.rule_version not in RULES:
         raise UnavailableError(f"the seal needs rule version {seal.rule_version}, this release has {list(RULES)}")
@@ -39,7 +42,8 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
     headers = {name: header for name, (header, _) in updates.items()}
     inputs = await create_step_input(buffer, headers, {}, read_blobs)
     payloads = {name: _read_payload(inputs.layout, header, body) for name, (header, body) in updates.items()}
-    return await asyncio.to_thread(run_step, dataclasses.replace(inputs, payloads=payloads), thread_count)
+    async with step_lock or asyncio.Lock():
+        return await asyncio.to_thread(run_step, dataclasses.replace(inputs, payloads=payloads), thread_count)
 
 
 def _read_payload(layout: Layout, header: UpdateHeader, body: Buffer) -> Payload:
