@@ -15,9 +15,9 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.roster import Signature
+from volary.store.api import push_quota
 from volary.store.blobs.directory import Blob
 from volary.store.config import RetentionConfig
-from volary.store.peers import push_quota
 from volary.store.segments.encoding import (
     BLOCK_VERSION_COUNT,
     MAX_RECORD_BYTES,

@@ -27,6 +27,7 @@ from volary.store.api.messages import (
     read_chunks,
     read_object,
 )
+from volary.store.api.push_quota import PushQuota
 from volary.store.api.routes import Route
 from volary.store.api.segments import SegmentApi
 from volary.store.blobs.directory import Blob
@@ -36,7 +37,6 @@ from volary.store.ledger.membership import Membership
 from volary.store.monitoring.contacts import Contacts
 from volary.store.peers.calls import MAX_PUSH_BYTES
 from volary.store.peers.limits import BLOB_LIMITS
-from volary.store.peers.push_quota import PushQuota
 from volary.store.peers.replication import MAX_SEARCH_COUNT, ReplicatedBlobs
 from volary.store.recovery.omitted_replicas import EpochProof, OmittedReplicas
 from volary.store.retention.archive import Archive

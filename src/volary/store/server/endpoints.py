@@ -20,6 +20,7 @@ from volary.store.api.messages import BODY_TIMEOUT_SECONDS, parse_fields
 from volary.store.api.monitoring import MonitoringApi
 from volary.store.api.objects import ObjectApi
 from volary.store.api.peers import PeerApi
+from volary.store.api.push_quota import PushQuota
 from volary.store.api.registrations import RegistrationApi
 from volary.store.api.request_limits import RequestLimits
 from volary.store.api.routes import SERVER_ROLES, Route, RouteGroup
@@ -31,7 +32,6 @@ from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.monitoring.metrics import Metrics
 from volary.store.peers.limits import BLOB_LIMITS, MAX_BYTES_PER_PEER, MIN_CALL_BYTES
-from volary.store.peers.push_quota import PushQuota
 from volary.store.server.replica import Replica
 
 
