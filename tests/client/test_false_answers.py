@@ -241,8 +241,12 @@ async def test_false_best_version_in_a_receipt_is_not_returned(cluster):
 
 async def connect_to_false_status(cluster, monkeypatch, **fields):
     reporter, client = cluster.replicas[0].status_reporter, await cluster.connect(cluster.admin_id)
-    get_status = reporter.get_status
-    monkeypatch.setattr(reporter, "get_status", lambda *arguments: replace(get_status(*arguments), **fields))
+    get_status = type(reporter).get_status
+
+    def get_false_status(own, *arguments):
+        return replace(get_status(own, *arguments), **(fields if own is reporter else {}))
+
+    monkeypatch.setattr(type(reporter), "get_status", get_false_status)
     prefer_first_replica(cluster, client)
     await wait_until(lambda: all(item.status_reporter.get_status().is_current for item in cluster.replicas.values()))
     return client

@@ -128,6 +128,8 @@ def test_residual_does_not_bring_undone_work_back(cluster, is_running):
         trainer.flat += 1
         if is_running:
             cluster.call(roll_back(cluster.admin, 0))
+            # A starving store also raises the signal, perhaps before the trainer has polled the rollback.
+            poll_until(lambda: trainer._session.shared.head.head.version == 2)
             assert trainer.wait_for_signal(30)
             assert trainer.submit() is None
             submit_one_change(trainer)

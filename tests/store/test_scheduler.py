@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from volary.aggregation.registry import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION, RULES
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit import scheduler
@@ -16,20 +16,23 @@ from volary.store.ledger.view import Control
 @pytest.mark.parametrize(
     ("upgraded_count", "seal_rule_version", "is_sealed", "is_overdue", "is_write_expected"),
     [
-        (2, RULE_VERSION - 1, False, False, False),
-        (2, RULE_VERSION - 1, False, True, False),
-        (3, RULE_VERSION - 1, False, False, True),
+        (2, min(RULES) - 1, False, False, False),
+        (2, min(RULES) - 1, False, True, False),
+        (3, min(RULES) - 1, False, False, True),
         (1, RULE_VERSION, False, False, True),
-        (2, RULE_VERSION - 1, True, False, False),
-        (2, RULE_VERSION - 1, True, True, False),
-        (3, RULE_VERSION - 1, True, False, True),
+        (2, min(RULES) - 1, True, False, False),
+        (2, min(RULES) - 1, True, True, False),
+        (3, min(RULES) - 1, True, False, True),
         (3, RULE_VERSION + 1, True, False, False),
         (3, RULE_VERSION + 1, True, True, True),
+        (2, RULE_VERSION - 1, False, False, True),
+        (5, RULE_VERSION - 1, True, True, False),
     ],
 )
 async def test_rule_version_rises_once_a_majority_is_upgraded(
     monkeypatch, upgraded_count, seal_rule_version, is_sealed, is_overdue, is_write_expected
 ):
+    """Unless this release has the chain's rule version, which then stays until the roster requires certificates."""
     monkeypatch.setattr(scheduler, "SEAL_STAGGER_SECONDS", 0)
     monkeypatch.setattr(scheduler, "STEP_STAGGER_SECONDS", 0)
     monkeypatch.setattr(scheduler, "FOREIGN_RULE_TIMEOUT", 0 if is_overdue else 600)
