@@ -67,7 +67,7 @@ The same delay slows everybody once the store's latency nears the interval. So t
 | Step of 0.6 s, for 120 s: before; after | 30 s; 35 s | 0.51; 0.91 | 48; 57 |
 | Step of 1.2 s and transfers of 0.5 to 1 s, for 70 s: before; after | 67 s; 43 s | 1.00; 0.98 | 41; 41 |
 
-These runs waited without a limit, and ignored the bound of four uploads per interval. The product waits at most for the sustained interval, so a link whose round trip is longer still can lose its weight.
+These runs waited without a limit, and ignored the bound of four uploads per interval. The product first waited at most for the sustained interval, and [now waits without a limit](bugs/update-preceded-the-previous-result.md) after a slow download.
 
 ## No more compute
 

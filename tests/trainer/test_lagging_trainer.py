@@ -186,6 +186,20 @@ def test_trainer_without_a_recent_model_waits_for_its_download(cluster, has_mode
         assert trainer.synchronize() >= version - MAX_STALENESS
 
 
+@pytest.mark.parametrize("is_starving", [False, True])
+def test_only_a_starving_store_gets_an_update_before_the_previous_result(cluster, is_starving):
+    with RecordedTrainer(cluster, 1, min_submit_interval_seconds=1e-3) as trainer:
+        trainer.synchronize()
+        cluster.is_link_down = True
+        trainer.flat += 1
+        trainer.submit()
+        poll_until(lambda: not trainer.has_pending_update)
+        poll_until(lambda: not trainer.should_submit())
+        assert not trainer.wait_for_signal(1)
+        cluster.is_starving, cluster.is_link_down = is_starving, is_starving
+        assert trainer.wait_for_signal(120)
+
+
 def test_work_is_sent_to_a_starving_store_only_by_a_call(cluster):
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()

@@ -154,3 +154,13 @@ def test_update_before_the_previous_result_has_the_sustained_interval(trainer_co
     timer = start_timer(trainer_count, 24_000, min_seconds)
     timer.record_head(0, 0.0, has_result=False)
     assert timer.get_due_time(0.1) == pytest.approx(expected_seconds)
+
+
+@pytest.mark.parametrize(("download_seconds", "expected_seconds"), [(2, 5), (3, float("inf"))])
+def test_no_update_precedes_its_previous_result_after_a_slow_download(download_seconds, expected_seconds):
+    timer = start_timer(10, 24_000)
+    for now, has_result in ((0, False), (download_seconds, False), (4, True)):
+        timer.record_download(now, has_result)
+    assert timer.get_due_time(0.1) == 5
+    timer.record_download(4.5, False)
+    assert timer.get_due_time(0.1) == expected_seconds

@@ -71,6 +71,7 @@ class SessionConnection:
         outcome, position = shared.last_outcome, self.model.position
         has_result = outcome is None or position is None or position.version >= (outcome.version or 0)
         self._timer.record_head(head.head.version, head.response.submit_interval_seconds, has_result)
+        self._timer.record_download(now, has_result)
         is_reduced = self._timer.is_update_reduced(now, shared.upload_seconds)
         return StoreStatus(
             head.head.version,

@@ -21,6 +21,8 @@ INTERVAL_PER_UPLOAD = 4
 REDUCED_SHARE = 0.5
 """Of a full update's entries. Twice as many updates of this size teach more than full ones, with the same bytes."""
 REDUCED_DENSITY = DEFAULT_DENSITY * REDUCED_SHARE
+_SLOW_DOWNLOAD_SHARE = 0.5
+"""Of the interval. A link that is as fast in both directions, as in the simulator, never needs more for a delta."""
 _MAX_REDUCED_INTERVAL_SHARE = 0.75
 """Of the interval of full updates. If the roster or the configuration allows no shorter one, updates stay full."""
 
@@ -39,6 +41,8 @@ class SubmitTimer:
         self._version, self._store_seconds = math.inf, 0.0
         self._rng, self._store_share = random.Random(first_share), 1.0
         self._previous_upload_seconds = math.inf
+        self._download_start_time: float | None = None
+        self._download_seconds = self._previous_download_seconds = 0.0
 
     def record_head(self, version: int, store_seconds: float, has_result: bool = True) -> None:
         """`store_seconds` is the interval that a replica asks for. It is unsigned, so it has a limit.
@@ -48,6 +52,15 @@ class SubmitTimer:
         """
         self._version = version if has_result else math.inf
         self._store_seconds = min(store_seconds, DESIGN_INTERVAL_SECONDS)
+
+    def record_download(self, now: float, has_result: bool) -> None:
+        """Measure the time from an outcome to the download of its version. After a slow one, no update precedes it."""
+        if has_result:
+            self._download_start_time = None
+            return
+        if self._download_start_time is None:
+            self._download_start_time, self._previous_download_seconds = now, self._download_seconds
+        self._download_seconds = now - self._download_start_time
 
     def record_start(self, now: float, trainer_count: int, payload_size: int) -> None:
         """The first work begins. `payload_size` is that of a full update."""
@@ -61,7 +74,11 @@ class SubmitTimer:
         self._start_time, self._trainer_count, self._payload_size = now, trainer_count, payload_size
 
     def get_due_time(self, upload_seconds: float) -> float:
-        return self._start_time + self._share * self._get_interval(upload_seconds)
+        interval = self._get_interval(upload_seconds)
+        is_slow = max(self._download_seconds, self._previous_download_seconds) > _SLOW_DOWNLOAD_SHARE * interval
+        return (
+            math.inf if is_slow and self._download_start_time is not None else self._start_time + self._share * interval
+        )
 
     def is_update_reduced(self, now: float, upload_seconds: float) -> bool:
         """Return whether an update at `now` has REDUCED_DENSITY. After the interval of full updates, none has."""
