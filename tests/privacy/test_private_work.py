@@ -1,6 +1,7 @@
 """Under a policy, the only change that reaches the store is a noisy step of a granted claim."""
 
 import contextlib
+import functools
 import itertools
 import time
 
@@ -232,11 +233,71 @@ def test_moments_of_training_without_noise_are_dropped(tmp_path):
         assert not adam.state
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the loss is computed outside the module")
-def test_mean_loss_is_refused(tmp_path):
-    with open_trainer(tmp_path, module := nn.Linear(4, 1)) as trainer, pytest.raises(InputError):
-        sgd = torch.optim.SGD(module.parameters())
+def compute_losses(scores, labels):
+    return nn.functional.binary_cross_entropy_with_logits(scores, labels, reduction="none")
+
+
+def compute_class_loss(scores, labels, **options):
+    return nn.functional.cross_entropy(torch.stack([-scores, scores], 1), labels.long(), **options)
+
+
+MEAN_LOSSES = {
+    "default_reduction": nn.BCEWithLogitsLoss(),
+    "mean": lambda *batch: compute_losses(*batch).mean(),
+    "last_dimension": lambda *batch: compute_losses(*batch).mean(-1),
+    "division": lambda scores, labels: compute_losses(scores, labels).sum() / len(labels),
+    "two_classes": compute_class_loss,
+}
+SUMMED_LOSSES = {
+    "sum": lambda *batch: compute_losses(*batch).sum(),
+    "constant_divisor": lambda *batch: compute_losses(*batch).sum() / len(LABELS),
+    "mean_of_each_record": lambda *batch: compute_losses(*batch)[:, None].expand(-1, 3).mean(-1).sum(),
+    "focal": lambda *batch: (compute_losses(*batch) * (1 - (-compute_losses(*batch)).exp()) ** 2).sum(),
+    "class_weights": functools.partial(compute_class_loss, weight=torch.tensor([1.0, 9.0]), reduction="sum"),
+}
+COUPLED_LOSSES = {
+    "mean_by_class_weights": functools.partial(compute_class_loss, weight=torch.tensor([1.0, 9.0])),
+    "pairwise": lambda scores, labels: nn.functional.softplus(scores[labels == 0] - scores[labels == 1, None]).sum(),
+    "root": lambda *batch: compute_losses(*batch).sum().sqrt(),
+    "softmax": lambda scores, labels: -(scores.log_softmax(0) * labels).sum(),
+}
+
+
+def train_with_loss(tmp_path, compute_loss, loss_reduction, is_refused):
+    """The two batches differ in size, and the loss has a penalty that is a mean."""
+    backward, module = torch.autograd.backward, nn.Sequential(nn.Linear(4, 4), nn.Tanh(), nn.Linear(4, 1))
+    with open_trainer(tmp_path, module) as trainer:
+        sgd = torch.optim.SGD(module.parameters(), 1e-6)
         optimizer = PrivateOptimizer(trainer, module, sgd, max_grad_norm=1, step_seconds=0.01)
-        rows = next(optimizer.iterate_batches(LABELS, fraud_rate=1, legitimate_rate=1))
-        opacus.GradSampleModule(module, loss_reduction="sum")(FEATURES[rows]).mean().backward()
-        optimizer.step()
+        private_module = opacus.GradSampleModule(module, loss_reduction=loss_reduction)
+        with pytest.raises(InputError, match="does not bound") if is_refused else contextlib.nullcontext():
+            for labels in (LABELS, LABELS[:-1]):
+                rows = next(optimizer.iterate_batches(labels, fraud_rate=1, legitimate_rate=1))
+                optimizer.zero_grad()
+                loss = compute_loss(private_module(FEATURES[rows])[:, 0], labels[rows])
+                (loss + module[0].weight.square().mean()).backward()
+                optimizer.step()
+    assert torch.autograd.backward is backward
+
+
+@pytest.mark.parametrize("loss_reduction", ["sum", "mean"])
+@pytest.mark.parametrize("name", MEAN_LOSSES | SUMMED_LOSSES | COUPLED_LOSSES)
+def test_gradient_of_a_record_must_not_depend_on_the_batch(tmp_path, name, loss_reduction):
+    is_accepted = name in (MEAN_LOSSES if loss_reduction == "mean" else SUMMED_LOSSES)
+    train_with_loss(tmp_path, (MEAN_LOSSES | SUMMED_LOSSES | COUPLED_LOSSES)[name], loss_reduction, not is_accepted)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the graph does not show a constant's origin")
+def test_class_weight_from_the_batch_is_refused(tmp_path):
+    def compute_loss(scores, labels):
+        return (compute_losses(scores, labels) * (1 + labels / labels.mean())).sum()
+
+    train_with_loss(tmp_path, compute_loss, "sum", True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the caller of claim_budget adds the noise")
+def test_step_of_a_claim_without_noise_is_refused(tmp_path):
+    with open_trainer(tmp_path, module := nn.Linear(4, 1)) as trainer, pytest.raises(InputError):
+        poll_until(trainer.claim_budget)
+        take_plain_step(module, torch.optim.SGD(module.parameters(), 0.1))
+        trainer.submit()

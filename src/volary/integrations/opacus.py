@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import math
+import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -12,6 +13,7 @@ from numpy.typing import ArrayLike
 from opacus.optimizers import DPOptimizer
 from opacus.validators import ModuleValidator
 
+from volary.integrations.loss_independence import LossCheck
 from volary.integrations.record_independence import IndependenceCheck
 from volary.integrations.waits import FLUSH_TIMEOUT_SECONDS, finish_updates
 from volary.privacy.accounting import compute_noise_multiplier
@@ -65,7 +67,9 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
         )
         self._trainer, self._step_seconds = trainer, step_seconds
         self._flush_timeout_seconds = flush_timeout_seconds
-        self._independence_check = IndependenceCheck(torch.nn.ModuleList([trainer.module, module]))
+        root = torch.nn.ModuleList([trainer.module, module])
+        self._independence_check, self._loss_check = IndependenceCheck(root), LossCheck(root)
+        weakref.finalize(self, self._loss_check.stop_recording)  # The loop may end before a step.
         self._has_claim = self._has_unsent_step = False
         self._row_count, self._step_factor = 0, 1.0
 
@@ -105,6 +109,7 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
             rows = np.flatnonzero(is_usable & (draw_uniform(len(rates)) <= rates))
             self._has_claim, self._row_count, self._step_factor = True, len(rows), claim.step_factor
             self._independence_check.start_recording()
+            self._loss_check.start_recording(len(rows))
             yield torch.from_numpy(rows)
             if self._has_claim:
                 raise InputError(
@@ -118,7 +123,9 @@ class PrivateOptimizer(DPOptimizer):  # type: ignore[misc]
                 closure()
         if not self._has_claim:
             raise InputError("optimizer.step() needs a new batch from optimizer.iterate_batches()")
+        self._loss_check.stop_recording()
         self._independence_check.verify_calls()
+        self._loss_check.verify_loss()
         if not self.pre_step():
             return None
         with self._trainer.open_private_step(), contextlib.ExitStack() as stack:
