@@ -76,7 +76,39 @@ class OptionalArgumentOptimizer(EagerOptimizer):
             state["divisor"].fill_(divisor)
 
 
+class KeywordOptimizer(EagerOptimizer):
+    def __init__(self, parameters, lr, **options):
+        super().__init__(parameters, lr)
+        for state in self.state.values():
+            state["divisor"].fill_(options.get("divisor", 2))
+
+
+class AttributeMomentum(torch.optim.Optimizer):
+    """Each step assigns its momentum to an attribute, which the first creates."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+
+    def step(self):
+        [parameter] = self.param_groups[0]["params"]
+        self._velocity = 0.9 * getattr(self, "_velocity", 0) + parameter.grad
+        parameter.detach().sub_(self.defaults["lr"] * self._velocity)
+
+
+class ListMomentum(torch.optim.Optimizer):
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+        self.velocities, self.step_count = list(map(torch.zeros_like, self.param_groups[0]["params"])), 0
+
+    def step(self):
+        self.step_count += 1
+        for parameter, velocity in zip(self.param_groups[0]["params"], self.velocities, strict=True):
+            parameter.detach().sub_(self.defaults["lr"] * velocity.mul_(0.9).add_(parameter.grad))
+
+
 OPTIMIZERS = {
+    "attribute": AttributeMomentum,
+    "list": ListMomentum,
     "optional_argument": OptionalArgumentOptimizer,
     "eager": EagerOptimizer,
     "renamed_argument": RenamedArgumentOptimizer,
@@ -166,20 +198,33 @@ def test_master_weights_receive_each_change_once(is_updated_by_loop, dtype):
     assert weight[0].tolist() == [1.5] * 8 + [1] * 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer sees only `optimizer.state`")
-def test_momentum_outside_the_state_does_not_undo_a_rollback(tmp_path, monkeypatch):
-    class HiddenMomentum(torch.optim.Optimizer):
-        def __init__(self, parameters, lr):
-            super().__init__(parameters, {"lr": lr})
-            self._velocity = 0
+def test_reset_keeps_the_attributes_that_are_no_momentum():
+    optimizer = ListMomentum((module := create_module()).parameters(), 0.01)
+    optimizer.mask, optimizer.view = torch.zeros(16), module.linear.weight.detach()
+    module.linear.weight.grad = torch.ones(1, 16)
+    with track_optimizers(OptimizerTracker(module)):
+        for _ in range(2):
+            optimizer.step()
+            optimizer.mask += 1
+    reset_optimizer(optimizer)
+    assert optimizer.mask.tolist() == [2] * 16 and optimizer.view.all()
+    assert optimizer.step_count == 0 and not optimizer.velocities[0].any()
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an attribute does not name its parameter")
+def test_weights_outside_the_state_keep_the_work_of_another_bank():
+    class SlowWeights(torch.optim.SGD):
         def step(self):
-            [parameter] = self.param_groups[0]["params"]
-            self._velocity = 0.9 * self._velocity + parameter.grad
-            parameter.detach().sub_(self.defaults["lr"] * self._velocity)
+            weight.detach().copy_(vars(self).setdefault("slow", weight.detach().clone()).lerp_(weight.detach(), 0.5))
 
-    monkeypatch.setitem(OPTIMIZERS, "hidden", HiddenMomentum)
-    test_optimizer_does_not_undo_a_rollback(tmp_path, "hidden", False, TorchTrainer)
+    weight = (module := create_module()).linear.weight
+    optimizer = SlowWeights(module.parameters())
+    with track_optimizers(tracker := OptimizerTracker(module)):
+        optimizer.step()
+        tracker.begin_write()
+        weight.detach().add_(1)
+        optimizer.step()
+    assert weight[0].tolist() == [2] * 16
 
 
 def test_moments_survive_new_versions_and_another_model_keeps_its_own(tmp_path):
@@ -196,9 +241,10 @@ def test_moments_survive_new_versions_and_another_model_keeps_its_own(tmp_path):
     assert other_optimizer.state[other.bias]["step"] == 3
 
 
-def test_first_step_keeps_the_state_from_an_optional_argument_and_updates_the_master_weights():
+@pytest.mark.parametrize("optimizer_class", [OptionalArgumentOptimizer, KeywordOptimizer])
+def test_first_step_keeps_the_state_from_an_optional_argument_and_updates_the_master_weights(optimizer_class):
     weight = (module := create_module()).linear.weight
-    optimizer = OptionalArgumentOptimizer(module.parameters(), 1, divisor=4)
+    optimizer = optimizer_class(module.parameters(), 1, divisor=4)
     weight.detach().fill_(-3)
     weight.grad = torch.ones_like(weight)
     with track_optimizers(OptimizerTracker(module)):

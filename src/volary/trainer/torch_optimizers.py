@@ -14,6 +14,8 @@ from typing import Any
 import torch
 from torch.optim import Optimizer
 
+from volary.trainer.torch_attributes import StepAttributes
+
 _MOMENT_KEYS = frozenset(
     {"acc_delta", "exp_avg", "exp_avg_sq", "exp_inf", "grad_avg", "max_exp_avg_sq", "momentum_buffer", "prev"}
     | {"square_avg", "step", "step_size", "sum", "variance"}
@@ -22,6 +24,9 @@ _MOMENT_KEYS = frozenset(
 _MOMENTUM_KEYS = frozenset({"exp_avg", "grad_avg", "momentum_buffer", "prev"})
 _MAX_COPY_DISTANCE = 0.5
 """New state is a copy of the weights if it is this close to them, relative to their norm."""
+
+_step_attributes = weakref.WeakKeyDictionary[Optimizer, StepAttributes]()
+"""They outlast a trainer, as the optimizer may. Those of `torch.optim` keep everything in `state`."""
 
 
 @dataclass
@@ -80,15 +85,23 @@ class OptimizerTracker:
                 for values in _list_weight_copies(optimizer, record, parameter):
                     change = (parameter.detach() - previous).to(values).reshape_as(values)
                     values.add_(change.masked_fill_(_compare_entries(values, parameter), 0))
+        if not type(optimizer).__module__.startswith("torch."):
+            if optimizer not in _step_attributes:
+                _step_attributes[optimizer] = StepAttributes(optimizer)
+            _step_attributes[optimizer].begin_step(optimizer)
 
     def end_step(self, optimizer: Optimizer) -> None:
         if (record := self._records.get(optimizer)) is not None:
             _find_weight_keys(optimizer, record)
+            if optimizer in _step_attributes:
+                _step_attributes[optimizer].end_step(optimizer)
 
 
 def reset_optimizer(optimizer: Optimizer, record: _OptimizerRecord | None = None) -> bool:
     """Give `optimizer` the state of a new one. Return False if only its momentum and weight copies could be reset."""
     record, state = record or _OptimizerRecord(), {}
+    if optimizer in _step_attributes:
+        _step_attributes[optimizer].reset_values(optimizer)
     if any(optimizer.state.values()) and not record.has_lazy_state:
         inner = getattr(optimizer, "optimizer", optimizer)  # A framework may have wrapped it.
         try:
@@ -107,9 +120,11 @@ def _create_initial_state(optimizer: Optimizer, record: _OptimizerRecord) -> dic
         tensor: torch.nn.Parameter(tensor.detach(), tensor.requires_grad) for tensor in _list_parameters(optimizer)
     }
     groups = [group | {"params": [aliases[tensor] for tensor in group["params"]]} for group in optimizer.param_groups]
-    names = _list_argument_names(optimizer)
+    names, keyword_names = _list_argument_names(optimizer)
     options = {name: value for name, value in optimizer.defaults.items() if name in names}
     new_optimizer = type(optimizer)(groups, **options)
+    if set().union(*new_optimizer.state.values()) - _MOMENT_KEYS:  # Such state may be from any keyword.
+        names |= keyword_names
     if unknown_names := names - options.keys():
         _find_weight_keys(new_optimizer, record)  # The copies in `optimizer` may be too outdated to be recognized.
         raise ValueError(f"`defaults` lacks the constructor arguments {sorted(unknown_names)}")
@@ -117,16 +132,17 @@ def _create_initial_state(optimizer: Optimizer, record: _OptimizerRecord) -> dic
     return {parameters.get(key, key): state for key, state in new_optimizer.state.items()}
 
 
-def _list_argument_names(optimizer: Optimizer) -> set[str]:
-    """Return the constructor's arguments after the parameters. `**kwargs` stands for those of the base class."""
-    names: set[str] = set()
+def _list_argument_names(optimizer: Optimizer) -> tuple[set[str], set[str]]:
+    """Return the constructor's arguments after the parameters, with those of the base class, and its `**kwargs`."""
+    names, keyword_names = set[str](), set[str]()
     classes = type(optimizer).__mro__
     for constructor in filter(None, (vars(base).get("__init__") for base in classes[: classes.index(Optimizer)])):
         arguments = list(inspect.signature(constructor).parameters.values())[2:]
         names |= {item.name for item in arguments if item.kind not in (item.VAR_POSITIONAL, item.VAR_KEYWORD)}
         if all(item.kind != item.VAR_KEYWORD for item in arguments):
-            return names
-    return names | optimizer.defaults.keys()
+            return names, keyword_names
+        keyword_names.add(f"**{arguments[-1].name}")
+    return names | optimizer.defaults.keys(), keyword_names
 
 
 def _reset_known_values(optimizer: Optimizer, record: _OptimizerRecord) -> None:
