@@ -201,27 +201,27 @@ def test_minority_of_fast_clocks_does_not_move_the_time_of_the_store(tmp_path, m
 
 
 @pytest.mark.parametrize(
-    "is_key_directory_writable",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a warning"))],
+    "read_only_count",
+    [0, 1, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no shared directory"))],
 )
 def test_trainer_with_another_state_directory_keeps_the_policy_and_the_dates_of_its_key(
-    cluster, clock, tmp_path, monkeypatch, is_key_directory_writable
+    cluster, clock, monkeypatch, read_only_count
 ):
     def write_state_file(path, data):
-        if path.name != LEDGER_FILE_NAME:
+        if path in get_ledger_paths(trainer.config)[1 : 1 + read_only_count]:
             raise OSError("read-only file system")
         path.write_bytes(data)
 
-    if not is_key_directory_writable:
-        monkeypatch.setattr(privacy_module, "write_file_atomically", write_state_file)
+    monkeypatch.setattr(privacy_module, "write_file_atomically", write_state_file)
     with RecordedTrainer(cluster, privacy=(policy := create_policy(clock.now - 1))) as trainer:
         trainer.pin_time_settings({"column": ""})
         submit_step(trainer, clock)
-    with RecordedTrainer(cluster, state_directory=tmp_path / "successor") as trainer:
+    successor_directory = trainer.config.state_directory.with_name("successor")
+    with RecordedTrainer(cluster, state_directory=successor_directory) as trainer:
         assert trainer.privacy_policy == policy
         with pytest.raises(InputError, match="budget again"):
             trainer.pin_time_settings({"column": "time"})
-    fields = {"privacy": create_policy(5, 3600), "state_directory": tmp_path / "successor"}
+    fields = {"privacy": create_policy(5, 3600), "state_directory": successor_directory}
     with pytest.raises(InputError, match="again"), RecordedTrainer(cluster, **fields):
         pass
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from volary.files import read_file_if_readable, write_file_atomically
+from volary.identity.signatures import Signer
 from volary.privacy.budget import Claim, Ledger
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.privacy import PrivacyPolicy
@@ -32,10 +33,17 @@ def has_local_policy(config: TrainerConfig) -> bool:
     return config.privacy is not None or any(path.exists() for path in get_ledger_paths(config))
 
 
-def get_ledger_paths(config: TrainerConfig) -> tuple[Path, Path]:
-    """Return the ledger, and its copy beside the key. A successor model has the key, but another state directory."""
-    key_path = config.credentials.private_key
-    return config.state_directory / LEDGER_FILE_NAME, key_path.with_name(f"{key_path.stem}.{LEDGER_FILE_NAME}")
+def get_ledger_paths(config: TrainerConfig) -> tuple[Path, ...]:
+    """Return the ledger, and the paths of its copy for a successor model, which has another state directory.
+
+    The copy is beside the key, or beside the state directory if the key's directory is read-only.
+    """
+    key_path, member_id = config.credentials.private_key, Signer(config.credentials).identity.member_id
+    return (
+        config.state_directory / LEDGER_FILE_NAME,
+        key_path.with_name(f"{key_path.stem}.{LEDGER_FILE_NAME}"),
+        config.state_directory.absolute().parent / f"{member_id.replace('/', '@')}.{LEDGER_FILE_NAME}",
+    )
 
 
 class PrivacyBudget:
@@ -46,12 +54,13 @@ class PrivacyBudget:
     ) -> None:
         self._configured_policy, self._key_path, self._shared = config.privacy, config.credentials.private_key, shared
         self._fetch_store_time = fetch_store_time
-        self._path, self._copy_path = get_ledger_paths(config)
-        self._ledger, copy = _load_ledger(self._path), _load_ledger(self._copy_path)
-        self._source_path = self._path if copy is None else self._copy_path
-        """The file that errors name."""
-        if copy is not None:
-            self._ledger = (self._ledger or Ledger(copy.policy, has_spent_budget=False)).merge_copy(copy)
+        self._path, *self._copy_paths = get_ledger_paths(config)
+        self._ledger, self._source_path = _load_ledger(self._path), self._path
+        """The path is the one that errors name."""
+        for path in self._copy_paths:
+            if (copy := _load_ledger(path)) is not None:
+                self._ledger = (self._ledger or Ledger(copy.policy, has_spent_budget=False)).merge_copy(copy)
+                self._source_path = path
         has_private_past = self._ledger is not None or shared.directory.read_private_payload_hash() is not None
         self._is_first_use = shared.is_directory_current and not has_private_past
         """If so, the trainer's own earlier updates have spent no budget."""
@@ -154,13 +163,15 @@ class PrivacyBudget:
 
     def _save_copy(self) -> None:
         """The key's directory may be read-only, as a mounted secret is."""
-        try:
-            write_file_atomically(self._copy_path, msgspec.json.encode(self._ledger))
-        except OSError as error:
-            if not self._has_copy_failed:
-                message = "cannot write %s, so copy %s to the state directory of a successor model yourself: %s"
-                logger.warning(message, self._copy_path, self._path, error)
-            self._has_copy_failed = True
+        for path in self._copy_paths:
+            try:
+                write_file_atomically(path, msgspec.json.encode(self._ledger))
+                return
+            except OSError as error:
+                if not self._has_copy_failed:
+                    message = "cannot write %s, so copy %s to the state directory of a successor model yourself: %s"
+                    logger.warning(message, path, self._path, error)
+                self._has_copy_failed = True
 
     def _lock_key(self, now: float) -> float:
         """Return since when this process has the lock. Copied state directories and other models share the key file."""
