@@ -8,6 +8,6 @@
 
 **Fix.** Scoring clears each wrapper's `require_forward_param_sync`, and restores it afterwards.
 
-**Limit.** A trainer that is given `model.module` cannot reach the wrapper, so its score function must call `model.module` too.
+A trainer that is given `model.module` cannot reach the wrapper, which stayed a known issue. A global forward hook now finds any wrapper that the scoring thread calls.
 
-**Test.** `test_score_function_may_call_the_wrapper`.
+**Test.** `check_score_function` in `tests/trainer/test_distributed_ranks.py`.

@@ -5,6 +5,7 @@ import copy
 import os
 import types
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -169,13 +170,13 @@ def check_training_in_evaluation_mode(config):
 
 def check_score_function(config):
     def call_wrapper(features):
-        assert not model.will_sync_module_buffers()  # A broadcast of one rank alone would deadlock the ranks.
-        return model(features)[:, 0]
+        with mock.patch.object(model, "_sync_buffers", side_effect=AssertionError):  # It would deadlock the ranks.
+            return model(features)[:, 0]
 
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.BatchNorm1d(4))
-    for _ in range(2):
+    for module in (model, model, model.module, model.module):
         if dist.get_rank() == 0:
-            TorchTrainer(config, model).set_holdout(torch.randn(20, 4), torch.arange(20) < 5, call_wrapper)
+            TorchTrainer(config, module).set_holdout(torch.randn(20, 4), torch.arange(20) < 5, call_wrapper)
         assert model.will_sync_module_buffers()
         model(torch.randn(8, 4)).sum().backward()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from types import SimpleNamespace
@@ -10,6 +11,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch.nn.modules.loss import _Loss
+from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.nn.utils.parametrize import ParametrizationList
 from torch.nn.utils.spectral_norm import SpectralNorm
@@ -121,12 +123,19 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
 
 @contextlib.contextmanager
 def suspend_buffer_broadcast(module: torch.nn.Module) -> Iterator[None]:
-    """Let one rank call the wrappers in `module` without gradients, and keep its next forward pass like the others'."""
+    """Let this thread call any wrapper without gradients, and keep its next forward pass like the other ranks'."""
+    thread_id = threading.get_ident()
+
+    def suspend_wrapper(wrapper: torch.nn.Module, *_: object) -> None:
+        if isinstance(wrapper, torch.nn.parallel.DistributedDataParallel) and threading.get_ident() == thread_id:
+            stack.callback(setattr, wrapper, "require_forward_param_sync", wrapper.require_forward_param_sync)
+            wrapper.require_forward_param_sync = False
+
     with contextlib.ExitStack() as stack:
-        for wrapper in module.modules():
-            if isinstance(wrapper, torch.nn.parallel.DistributedDataParallel):
-                stack.callback(setattr, wrapper, "require_forward_param_sync", wrapper.require_forward_param_sync)
-                wrapper.require_forward_param_sync = False
+        for submodule in module.modules():  # A direct call of `forward` bypasses the hook.
+            suspend_wrapper(submodule)
+        if torch.distributed.is_available() and torch.distributed.is_initialized():
+            stack.enter_context(register_module_forward_pre_hook(suspend_wrapper))
         yield
 
 
