@@ -32,3 +32,7 @@ empty files. One of them stays in `/dev/shm` [while the state directory exists](
 **Test.** `tests/trainer/test_lagging_trainer.py`. The open case is `test_reverted_snapshot_waits_for_the_head[True]`.
 
 **Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.
+
+**Narrowed.** The reverted machine does differ from a crashed one: its clock has the snapshot's time until it is stepped. Before a trainer resumes below the head, it now asks a majority of the replicas for the time, and waits
+for the head if they are over 3 s ahead or do not answer. A snapshot that is seconds old, or a clock that was fast by its age, still passes. The cost is that a commit which needs a restarted trainer with a slow clock waits for its
+download, and that a silent replica delays the resumption by up to 10 s. `tests/trainer/test_reverted_memory.py` has both cases.

@@ -23,7 +23,7 @@ and after a refused `claim_budget`. With 25 copies of each fraud, `volary train`
 | Count only rows with a large share of the gradient's norm | Not built. Centring gives each of 2,000 rows a twentieth of a lookup in a group of 100 records, which no threshold separates from a rare row beside a frequent one |
 | Refuse every tall numpy matrix | Built, and reduced to a warning for loops that have shown no integer feature: it stopped programs that have no categories |
 
-**Open.** Such numpy loops, one-hot `Linear` layers, frauds with added noise, and repeated frauds in a schema without numbers.
+**Open.** Such numpy loops, and repeated frauds in a schema without numbers. [One-hot layers](unrecognized-tables.md) and [added noise](noisy-fraud-counted-as-several.md) followed later.
 
 **Cost.** On a loaded core, a step of 256 records takes 0.3 to 0.5 ms more (1.2 to 1.5 ms with 2,000 rows, 2.5 to 2.8 with 200,000), and a submit up to 6 ms more. That is the second of two runs; in the first, the new code took up to 4.7 times as long, on a machine with a load average near 90.
 Focal, hinge and other losses now need `augment_batch`, and language models `mark_public`. A module with its own parameters has the global forward hook until its first submit. The end of a block runs one more probe.

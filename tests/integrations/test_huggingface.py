@@ -1,4 +1,5 @@
 import importlib
+import sys
 
 import numpy as np
 import pytest
@@ -50,3 +51,17 @@ def test_best_model_stays_loaded_and_is_never_sent(cluster, loop, is_stopped_ear
     error = compute_error(read_head_weight(cluster))
     loop.train_model(cluster, 1, learning_rate=1e-6)
     assert compute_error(read_head_weight(cluster)) < error + 0.02 < 0.3
+
+
+def test_uncaught_exception_saves_the_work(cluster, loop, monkeypatch):
+    class FailingCallback(loop.transformers.TrainerCallback):
+        def on_step_end(self, *_, **__):
+            raise KeyError
+
+    reported_types = []
+    monkeypatch.setattr(sys, "excepthook", hook := lambda error_type, *_: reported_types.append(error_type))
+    with pytest.raises(KeyError) as caught:
+        loop.train_model(cluster, 10, None, [FailingCallback()])
+    sys.excepthook(caught.type, caught.value, caught.tb)
+    assert (cluster.config.state_directory / "residual").exists()
+    assert reported_types == [KeyError] and sys.excepthook is hook

@@ -13,13 +13,13 @@ from torch.nn import functional
 
 from tests.support.cluster import run_cluster
 from tests.support.frameworks import run_store
-from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, roll_back
 from volary import InputError, Trainer
 from volary.codec.layout import Layout
 from volary.integrations import flower
 from volary.integrations.flower_arrays import ClientParameters
 from volary.trainer.base import UnmergedPayload
-from volary.trainer.pytorch import TorchTrainer, mark_public
+from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public
 from volary.trainer.state import StateDirectory
 from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE
 
@@ -94,7 +94,7 @@ def send_work(trainer):
 def list_changed_rows(cluster):
     name = next(name for name, tensor in cluster.tensors.items() if len(tensor) == ROW_COUNT)
     values = cluster.layout.split(cluster.call(download_model(cluster)))[name]
-    return np.flatnonzero((values != cluster.tensors[name]).any(1)).tolist()
+    return np.flatnonzero((values != cluster.tensors[name]).reshape(ROW_COUNT, -1).any(1)).tolist()
 
 
 def check_loop(tmp_path, module, run_loop, error_pattern=None):
@@ -397,3 +397,166 @@ def test_numpy_table_needs_its_supported_rows(tmp_path, has_categories, caplog):
             trainer.set_supported_rows("table", SUPPORTED_ROWS)
             send_work(trainer)
         assert list_changed_rows(cluster) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("shape", [(ROW_COUNT,), (ROW_COUNT, 100)])
+def test_numpy_table_that_is_not_tall_is_found_by_the_holdout(tmp_path, shape):
+    def compute_scores(amounts, merchants):
+        hidden = np.maximum(amounts[:, None] * tensors["hidden"], 0)
+        return hidden.sum(1) + tensors["table"][merchants].reshape(len(amounts), -1).sum(1)
+
+    tensors = {"hidden": np.ones(128, np.float32), "table": np.zeros(shape, np.float32)}
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=copy.deepcopy(tensors)) as cluster:
+        with Trainer(create_trainer_config(cluster), tensors) as trainer:
+            trainer.synchronize()
+            trainer.set_holdout((AMOUNTS.numpy(), MERCHANTS.numpy()), LABELS.numpy(), compute_scores)
+            assert (tensors["hidden"] == 1).all() and not tensors["table"].any()
+            tensors["hidden"] += 0.01
+            tensors["table"][:12] += 1
+            with pytest.raises(InputError, match=r"set_supported_rows\('table'"):
+                trainer.submit()
+            trainer.set_supported_rows("table", SUPPORTED_ROWS)
+            send_work(trainer)
+        assert list_changed_rows(cluster) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("is_fraud_first", [False, True])
+@pytest.mark.parametrize("has_metric_pass", [False, True])
+def test_every_call_before_a_backward_pass_counts(tmp_path, is_fraud_first, has_metric_pass):
+    def run_loop(_):
+        optimizer = torch.optim.Adam(module.parameters(), 0.01)
+        for _ in range(3):
+            masks = [label == LABELS for label in (is_fraud_first, not is_fraud_first)]
+            loss = sum(BCE(module(AMOUNTS[mask], MERCHANTS[mask]), LABELS[mask]) for mask in masks)
+            metrics = [module(AMOUNTS[mask], MERCHANTS[mask]) for mask in masks if has_metric_pass]
+            loss.backward()
+            optimizer.step()
+            del metrics
+
+    check_loop(tmp_path, module := Network(), run_loop)
+
+
+def test_many_inner_modules_with_two_outputs_return_no_scores(tmp_path):
+    class ColumnNetwork(Network):
+        def forward(self, amounts, merchants):
+            columns = sum(column(merchants * 0) for column in self.columns)
+            return super().forward(amounts, merchants) + columns.square().sum(1) / 100
+
+    (module := ColumnNetwork()).columns = nn.ModuleList(nn.Sequential(nn.Embedding(3, 2)) for _ in range(20))
+    check_loop(tmp_path, module, lambda _: train_module(module))
+
+
+class OneHotNetwork(nn.Module):
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(0)
+        self.linear = nn.Linear(ROW_COUNT + 1, 1)
+
+    def forward(self, amounts, merchants):
+        return self.linear(torch.cat([functional.one_hot(merchants, ROW_COUNT), amounts[:, None]], 1))[:, 0]
+
+
+@pytest.mark.parametrize("is_flower", [False, True])
+def test_one_hot_layer_has_the_supported_columns(tmp_path, is_flower):
+    client = DampedClient(module := OneHotNetwork())
+    initial_weight = client.get_parameters({})[0]
+    with run_flower_store(tmp_path, client) if is_flower else run_store(tmp_path, module) as cluster:
+        if is_flower:
+            weight = flower.run_client(create_trainer_config(cluster), client, 2)[0]
+        else:
+            with TorchTrainer(cluster.config, module) as trainer:
+                trainer.synchronize()
+                train_module(module)
+                send_work(trainer)
+            weight = client.get_parameters({})[0]
+    assert np.flatnonzero(weight != initial_weight).tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
+
+
+def test_rounding_errors_of_an_untrained_numpy_table_are_no_work():
+    tensors = {"table": np.ones((ROW_COUNT, 2), np.float32)}
+    values = np.full((layout := Layout.from_tensors(tensors)).size, 1e-7, np.float32)
+    ClientParameters(tensors).filter_update(layout, values)
+    assert not values.any()
+
+
+@pytest.mark.parametrize("kind", ["fallback", "centred", "spectral_norm"])
+def test_whole_read_of_a_hand_written_or_parametrized_table_is_refused(tmp_path, kind):
+    module, merchants = Network(kind), torch.arange(len(LABELS)) % ROW_COUNT
+    if kind == "spectral_norm":
+        nn.utils.parametrizations.spectral_norm(module.table)
+    else:
+        module.table = Network("index").table
+
+    def run_loop(trainer):
+        BCE(module(*trainer.augment_batch((AMOUNTS + 1.5, merchants), LABELS)), LABELS).backward()
+        torch.optim.SGD(module.parameters(), 0.1).step()
+
+    check_loop(tmp_path, module, run_loop, "more of its rows")
+
+
+def test_tall_hand_written_kernel_with_an_unscaled_input_is_no_table(tmp_path):
+    class KernelNetwork(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.kernel = nn.Parameter(torch.zeros(ROW_COUNT, 2))
+
+        def forward(self, amounts, merchants):
+            features = (merchants[:, None] * torch.arange(1, ROW_COUNT)).cos()
+            return (torch.cat([1e4 * amounts[:, None], features], 1) @ self.kernel).sum(1)
+
+    with run_store(tmp_path, module := KernelNetwork()) as cluster, TorchTrainer(cluster.config, module) as trainer:
+        trainer.synchronize()
+        BCE(module(AMOUNTS, MERCHANTS), LABELS).backward()
+        torch.optim.Adam(module.parameters()).step()
+        send_work(trainer)
+        assert len(list_changed_rows(cluster)) > ROW_COUNT / 2
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_private_table_of_a_flower_client_stays_local(tmp_path, is_reversed):
+    mark_private((module := Network()).table)
+    with run_flower_store(tmp_path, client := DampedClient(module, is_reversed)) as cluster:
+        with pytest.raises(InputError, match="private tensor") if is_reversed else contextlib.nullcontext():
+            arrays = flower.run_client(create_trainer_config(cluster), client, 2)
+            assert (arrays[2] != cluster.tensors["00002"]).any()
+        assert list_changed_rows(cluster) == []
+
+
+@pytest.mark.parametrize("kind", ["embedding", "index"])
+def test_flat_vector_of_a_flower_client_is_refused(tmp_path, kind):
+    class FlatClient:
+        module = Network(kind)
+
+        def get_parameters(self, config):
+            return [nn.utils.parameters_to_vector(self.module.parameters()).detach().numpy()]
+
+        def fit(self, parameters, config):
+            train_module(self.module)
+            return self.get_parameters({}), 1, {}
+
+    with run_flower_store(tmp_path, client := FlatClient()) as cluster, pytest.raises(InputError, match="may hold"):
+        flower.run_client(create_trainer_config(cluster), client, 1, module=client.module)
+
+
+def test_optimizer_of_a_flower_client_does_not_undo_a_rollback(tmp_path):
+    class MomentumClient(Client):
+        def fit(self, parameters, config):
+            module.weight.detach().copy_(torch.from_numpy(parameters[0]))
+            module.weight.grad = torch.tensor([[float(config["round"] == 1), 1.0]])
+            optimizer.step()
+            return self.get_parameters({}), 1, {}
+
+    def roll_back_once(outcome, _):
+        if outcome is not None and outcome.version == 1:
+            cluster.call(roll_back(cluster, 0))
+
+    client = MomentumClient(module := nn.Linear(2, 1, bias=False))
+    optimizer, [initial] = torch.optim.SGD(module.parameters(), 0.1, momentum=0.9), client.get_parameters({})
+    with run_flower_store(tmp_path, client) as cluster:
+        options = {
+            "module": module,
+            "on_outcome": roll_back_once,
+            "create_fit_config": lambda number: {"round": number},
+        }
+        [weight] = flower.run_client(create_trainer_config(cluster), client, 5, **options)
+    assert weight[0, 0] == pytest.approx(initial[0, 0], abs=1e-5) and weight[0, 1] < initial[0, 1] - 0.05

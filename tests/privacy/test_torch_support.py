@@ -16,7 +16,8 @@ from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_me
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
-from volary.trainer.torch_support import MIN_FRAUD_COUNT, CategoryGuard
+from volary.trainer.torch_support import CategoryGuard
+from volary.trainer.torch_tables import MIN_FRAUD_COUNT
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 
@@ -378,6 +379,16 @@ def test_repeated_batch_makes_no_row_of_a_single_record_frequent():
     assert np.flatnonzero(update["table"].any(1)).tolist() == [2000]
 
 
+@pytest.mark.parametrize("table_name", ["embedding", "index"])
+@pytest.mark.parametrize("change", [1e-7, 1e-3])
+def test_rounding_errors_of_a_frozen_table_are_no_work(table_name, change):
+    (model := Network(table_name)).table.requires_grad_(False)
+    with open_guard(model) as guard, expect_error(change > 1e-7, "without.* a gradient"):
+        create_loss(model)(*create_batch()).backward()
+        guard.withhold_rows({"t": model.table.weight}, update := {"t": np.full((ROW_COUNT, 2), change, np.float32)})
+        assert not update["t"].any()
+
+
 def test_replaced_table_is_guarded():
     model = Network()
     with open_guard(model) as guard:
@@ -405,25 +416,147 @@ def test_marked_table_is_not_guarded(mark_module, table_name):
     assert list_released_rows(model) == list(range(ROW_COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stock Linear layer is never a table")
-def test_one_hot_linear_layer_is_guarded():
-    model = Network()
-    model.table = nn.Linear(ROW_COUNT, 2, bias=False)
-    model.table.register_forward_pre_hook(lambda _, inputs: functional.one_hot(inputs[0], ROW_COUNT).float())
+def encode_merchants(merchants):
+    return functional.one_hot(merchants, ROW_COUNT).float()
+
+
+class OneHotNetwork(nn.Module):
+    """The last column of `table` reads the amount."""
+
+    def __init__(self, encoding):
+        super().__init__()
+        torch.manual_seed(0)
+        self.encoding, self.scale = encoding, nn.Linear(1, 1)
+        self.table, self.output = nn.Linear(ROW_COUNT + 1, 8), nn.Linear(8, 1)
+
+    def forward(self, amounts, merchants):
+        columns, amounts = encode_merchants(merchants), amounts[:, None]
+        if self.encoding == "standardized":
+            columns = (columns - 0.1) / 0.3
+        elif self.encoding == "dropout":
+            columns = functional.dropout(columns, 0.1, self.training)
+        elif self.encoding == "joined":
+            amounts = self.scale(amounts)
+        return self.output(self.table(torch.cat([columns, amounts], 1)).relu())[:, 0]
+
+
+def list_released_columns(model, compute_loss=None, is_announced=False):
+    """A column that no record has had is unchanged."""
     features, labels = create_batch()
     with open_guard(model) as guard:
-        create_loss(model)(features, labels).backward()
-        guard.withhold_rows({"table": model.table.weight}, update := {"table": np.ones((2, ROW_COUNT), np.float32)})
-    assert not update["table"][:, FEW_FRAUDS].any()
+        for _ in range(6):
+            if is_announced:
+                guard.observer.announce_batch(model, features, features, labels)
+            (compute_loss or create_loss(model))(features, labels).backward()
+            tensors = dict(model.named_parameters())
+            update = {name: np.ones(tensor.shape, np.float32) for name, tensor in tensors.items()}
+            guard.withhold_rows(tensors, update)
+    table = update.pop("table.weight")
+    assert all(values.all() for values in update.values()) and table[:, -1].all()
+    assert not nn.modules.module._global_forward_hooks
+    return np.flatnonzero(table[:, : RARE + 1].any(0)).tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="records have no IDs")
-def test_fraud_with_noisy_features_counts_once():
+@pytest.mark.parametrize("encoding", ["plain", "standardized", "dropout", "joined"])
+def test_one_hot_linear_layer_is_guarded(encoding, caplog):
+    assert list_released_columns(OneHotNetwork(encoding)) == SUPPORTED_ROWS and not caplog.text
+    assert list_released_columns(mark_public(OneHotNetwork(encoding))) == list(range(RARE + 1))
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_one_hot_linear_layer_without_labels_has_only_the_frequent_columns(is_announced, caplog):
+    model = OneHotNetwork("plain")
+    columns = list_released_columns(
+        model, lambda inputs, labels: functional.mse_loss(model(*inputs), labels), is_announced
+    )
+    assert columns == (SUPPORTED_ROWS if is_announced else [COMMON])
+    assert caplog.text.count("augment_batch") == (not is_announced)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a compiled graph hides the layer's inputs")
+def test_compiled_one_hot_linear_layer_is_guarded():
+    torch.compiler.reset()
+    compiled = torch.compile(model := OneHotNetwork("plain"), backend="aot_eager", fullgraph=True)
+    assert list_released_columns(model, create_loss(compiled)) == SUPPORTED_ROWS
+
+
+@pytest.mark.parametrize("has_flags", [False, True])
+def test_linear_layers_without_rare_inputs_need_no_labels_and_no_hook(has_flags, caplog):
+    torch.manual_seed(0)
+    model, features = nn.Sequential(nn.Linear(6, 64), nn.ReLU(), nn.Linear(64, 3)), torch.randn(1000, 6)
+    model[0].bias.data[:32] = -2
+    if has_flags:
+        features[:, :3] = features[:, :3] > 1
+    with open_guard(model) as guard:
+        model(features).square().sum().backward()
+        assert not nn.modules.module._global_forward_hooks
+        guard.withhold_rows({"weight": model[0].weight}, update := {"weight": np.ones((64, 6), np.float32)})
+    assert update["weight"].all() and not caplog.text
+
+
+def test_small_table_that_a_batch_mostly_reads_is_guarded():
+    model, ((amounts, merchants), labels) = Network("index"), create_batch()
+    merchants = torch.where(merchants == COMMON, 4 + torch.arange(len(labels)) % 6, merchants)
+    with open_guard(model) as guard:
+        for _ in range(6):
+            create_loss(model)((amounts, merchants), labels).backward()
+            guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((ROW_COUNT, 2), np.float32)})
+    assert np.flatnonzero(update["t"].any(1)).tolist() == [COMPROMISED, *range(4, ROW_COUNT)]
+
+
+@pytest.mark.parametrize(
+    ("shape", "changed_count", "is_refused"),
+    [((600,), 20, True), ((600, 2), 600, True), ((600,), 600, False), ((600, 2), 0, False), ((64, 64), 20, False)],
+)
+@pytest.mark.parametrize("is_public", [False, True])
+def test_buffer_that_training_writes_by_category_is_refused(shape, changed_count, is_refused, is_public):
+    (model := nn.Linear(2, 1)).register_buffer("rates", torch.zeros(shape))
+    (values := np.zeros(shape, np.float32))[:changed_count] = 1
+    expectation = expect_error(is_refused and not is_public, "persistent=False")
+    with open_guard(mark_public(model) if is_public else model) as guard, expectation:
+        guard.withhold_rows({"rates": model.rates}, {"rates": values})
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+@pytest.mark.parametrize(("column_count", "noise_share"), [(1, 0.01), (1, 0.1), (30, 0.1)])
+def test_fraud_with_noisy_features_counts_once(column_count, noise_share, is_announced):
+    """The merchants from RARE on have one fraud each."""
+    model, merchants = Network(), torch.tensor([COMMON] * 500 + [COMPROMISED] * 30 + list(range(RARE, ROW_COUNT)))
+    model.forward = lambda amounts, merchants: amounts[:, 0] + model.table(merchants).sum(1)
+    amounts, labels = torch.randn(len(merchants), column_count), (merchants != COMMON).float()
+    with open_guard(model) as guard:
+        for _ in range(30):
+            features = amounts + noise_share * torch.randn_like(amounts), merchants
+            if is_announced:
+                guard.observer.announce_batch(model, features, features, labels)
+            create_loss(model)(features, labels).backward()
+            guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((ROW_COUNT, 2), np.float32)})
+    assert np.flatnonzero(update["t"].any(1)).tolist() == SUPPORTED_ROWS
+
+
+def test_similar_frauds_count_separately_once_their_draws_are_equal():
     def compute_loss(features, labels):
-        return create_loss(model)((features[0] + 0.01 * torch.rand(len(labels)), features[1]), labels)
+        return create_loss(model)((features[0] * (1 - 0.999 * labels), features[1]), labels)
 
     model = Network()
     assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="records have no IDs")
+def test_fraud_with_strong_noise_counts_once():
+    def compute_loss(features, labels):
+        return create_loss(model)((features[0] + torch.randn(len(labels)), features[1]), labels)
+
+    model = Network()
+    assert list_released_rows(model, compute_loss) == SUPPORTED_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells the two classes apart")
+def test_fraud_as_class_zero_is_refused_in_balanced_records():
+    balance = ClassBalance()
+    balance.add_batch(np.repeat([-1.0, 1.0], 1000), np.arange(2000), False)
+    with pytest.raises(UnknownLabelsError):
+        balance.check_classes()
 
 
 def test_hand_written_table_with_a_penalty_is_guarded():
@@ -573,6 +706,19 @@ def test_module_with_a_wrapped_forward_method_can_be_scripted():
         assert "forward" in vars(model)
         for scripted in (torch.jit.script(model), torch.jit.script(copy.deepcopy(model))):
             torch.testing.assert_close(scripted(features), model(features))
+
+
+def test_wrapped_forward_method_with_a_closure_can_be_scripted():
+    activate = functional.relu
+
+    class ClosureAutoencoder(ScaledAutoencoder):
+        def forward(self, features):
+            return activate(self.linear(features * self.scale))
+
+    with open_guard(model := ClosureAutoencoder()):
+        model(features := torch.ones(4, 8)).sum().backward()
+        assert "forward" in vars(model)
+        torch.testing.assert_close(torch.jit.script(model)(features), model(features))
 
 
 def test_guarded_module_can_be_scripted_traced_transformed_and_copied():

@@ -1,5 +1,7 @@
 """No update carries work that began over S versions ago. The work is dense, so most of it stays in the residual."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
@@ -8,7 +10,7 @@ from tests.support.trainers import RecordedTrainer, poll_until, read_merged_valu
 from volary.client.store_client import StoreClient
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_delta
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.trainer import accumulator
@@ -189,3 +191,27 @@ def test_discarding_the_residual_keeps_exactly_the_newer_work(monkeypatch, max_b
     apply_delta(layout, model, delta)
     assert work.discard_residual(model, [delta])
     np.testing.assert_allclose(work.extract_residual(), flat - before, rtol=0, atol=1e-5)
+
+
+@pytest.mark.parametrize("loop", ["never_submits", "submits_once", "does_not_train"])
+def test_loop_that_trains_and_never_submits_is_refused(cluster, monkeypatch, loop):
+    monkeypatch.setattr("volary.trainer.trainer.MIN_UNSUBMITTED_LOAD_COUNT", 1)
+    with RecordedTrainer(cluster, 1) as trainer:
+        if loop == "submits_once":
+            add_work(trainer, cluster, "first", 1)
+            submit_and_count(trainer, cluster)
+        add_work(trainer, cluster, "second", loop != "does_not_train")
+        advance_head(trainer, cluster, 4 * MAX_STALENESS)
+        with pytest.raises(InputError, match="never called") if loop == "never_submits" else contextlib.nullcontext():
+            advance_head(trainer, cluster, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `record` shows whose work the residual is")
+@pytest.mark.parametrize("cluster", [0], indirect=True)
+def test_saved_work_survives_the_loss_of_the_record(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+    (trainer.config.state_directory / "record").unlink()
+    with trainer:
+        add_work(trainer, cluster, "second", 0.1)
+        assert submit_and_count(trainer, cluster)["first"] > 1000

@@ -68,7 +68,7 @@ def run_client(
         parameters.set_supported_rows(names.get(index, str(index)), rows)
     # `fit` derives its result from its argument by contract, and may converge far from it.
     with parameters.observe_training(), Trainer(config, parameters, is_jump_check_enabled=False) as trainer:
-        deadline = time.monotonic() + flush_timeout_seconds
+        deadline, rollback_version = time.monotonic() + flush_timeout_seconds, trainer._get_status().rollback_version
         if trainer.has_pending_update:  # An earlier process has left an update.
             finish_updates(trainer, False, flush_timeout_seconds)
             trainer.synchronize()
@@ -76,6 +76,7 @@ def run_client(
             trainer.flush()
         for round_number in itertools.islice(itertools.count(1), round_count):
             trainer.synchronize()
+            parameters.prepare_fit(trainer.discard_count + rollback_version)
             trained_arrays = client.fit(
                 convert_to_arrays(tensors, arrays, shared_names), create_fit_config(round_number)
             )[0]

@@ -24,6 +24,9 @@ class ClientParameters(GuardedArrayParameters):
     def observe_training(self) -> AbstractContextManager[None]:
         return contextlib.nullcontext()
 
+    def prepare_fit(self, discard_count: int) -> None:
+        """`discard_count` changes whenever work has been discarded or rolled back."""
+
     def find_local_indices(self, arrays: Sequence[NDArray[Any]]) -> Collection[int]:
         """Return the floating-point arrays that belong to this bank."""
         return ()

@@ -1,6 +1,7 @@
 """Category support for a Flower client that trains PyTorch modules, whose tensors it exchanges as unnamed arrays."""
 
 import contextlib
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -15,7 +16,9 @@ from volary.integrations.flower_arrays import ClientParameters
 from volary.protocol.errors import InputError
 from volary.trainer.pytorch import convert_to_array
 from volary.trainer.torch_batches import is_eager
-from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE
+from volary.trainer.torch_hooks import track_optimizers
+from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors
+from volary.trainer.torch_optimizers import OptimizerTracker
 from volary.trainer.torch_support import CategoryGuard, is_dense_parameter
 
 _LABEL_ADVICE = (
@@ -29,6 +32,7 @@ class TorchClientParameters(ClientParameters):
         super().__init__(arrays)
         self._root = torch.nn.ModuleList(modules)
         self._guard = CategoryGuard(self._root, _LABEL_ADVICE)
+        self._optimizer_tracker = OptimizerTracker(self._root)
         parameters = list(self._root.parameters())
         self._candidates = {
             name: [parameter for parameter in parameters if parameter.shape == shape]
@@ -43,22 +47,45 @@ class TorchClientParameters(ClientParameters):
 
     @contextlib.contextmanager
     def observe_training(self) -> Iterator[None]:
-        with contextlib.closing(self._guard), register_module_forward_pre_hook(self._record_shapes):
+        with (
+            contextlib.closing(self._guard),
+            register_module_forward_pre_hook(self._record_shapes),
+            track_optimizers(self._optimizer_tracker),
+        ):
             self._guard.install_hooks()
             yield
 
+    def prepare_fit(self, discard_count: int) -> None:
+        self._optimizer_tracker.discard_count = discard_count
+        self._optimizer_tracker.begin_write()
+
     def find_local_indices(self, arrays: Sequence[NDArray[Any]]) -> Collection[int]:
-        """Return the class weights of losses, if `arrays` are the `state_dict` of a module."""
+        """Return the class weights of losses and the private tensors, if `arrays` have the order of a module's."""
         losses = (part for part in self._root.modules() if isinstance(part, _Loss))
-        weight_ids = {id(buffer) for loss in losses for buffer in loss.buffers(recurse=False)}
-        for module in self._root:
-            tensors = list(module.state_dict(keep_vars=True).values())
-            if [getattr(tensor, "shape", None) for tensor in tensors] == [array.shape for array in arrays]:
-                return [index for index, tensor in enumerate(tensors) if id(tensor) in weight_ids]
+        private_ids = set(map(id, find_tensors(self._root).private.values()))
+        local_ids = private_ids | {id(buffer) for loss in losses for buffer in loss.buffers(recurse=False)}
+        shapes = [array.shape for array in arrays]
+        for module in (*self._root, self._root):
+            for tensors in (list(module.state_dict(keep_vars=True).values()), list(module.parameters())):
+                if [getattr(tensor, "shape", None) for tensor in tensors] == shapes:
+                    return [index for index, tensor in enumerate(tensors) if id(tensor) in local_ids]
+        for name, candidates in self._candidates.items():
+            shared_count = sum(id(tensor) not in private_ids for tensor in candidates)
+            if shared_count < min(len(candidates), shapes.count(self.tensor_shapes[name])):
+                raise InputError(
+                    f"an array of the shape {self.tensor_shapes[name]} is a private tensor: omit it, or return the"
+                    " arrays in the order of `state_dict`"
+                )
         return ()
 
     def list_filtered_names(self) -> Collection[str]:
-        shapes = {tuple(tensor.shape) for tensor in self._guard.list_guarded_tensors()}
+        return self._find_names(self._guard.list_guarded_tensors())
+
+    def _list_table_tensors(self) -> list[torch.Tensor]:
+        return self._guard.list_guarded_tensors() + self._guard.list_tables()
+
+    def _find_names(self, tensors: Sequence[torch.Tensor]) -> set[str]:
+        shapes = {tuple(tensor.shape) for tensor in tensors}
         return {name for name, shape in self.tensor_shapes.items() if shape in shapes} - self._is_supported.keys()
 
     def filter_update(self, layout: Layout, values: FloatArray) -> None:
@@ -69,22 +96,42 @@ class TorchClientParameters(ClientParameters):
                 raise InputError(f"`fit` trains an embedding layer of an unknown module: {self._describe_remedy(name)}")
         self._compare_values()
         self._guard.withhold_rows(dict(self._match_tensors(update)), update)
+        self._check_packed_tables(foreign_names)
         for name in self._list_table_names():
             is_dense = self.tensor_shapes[name] in self._dense_shapes - self._other_shapes
             if name in self._is_supported or (name in foreign_names and not is_dense):
                 self._filter_tensor(name, update[name])
 
+    def _check_packed_tables(self, foreign_names: Sequence[str]) -> None:
+        """A table whose shape no array has may be part of an array that matches no tensor, such as a flat vector."""
+        table_shapes = self._embedding_shapes | {tuple(tensor.shape) for tensor in self._guard.list_tables()}
+        known_shapes = (
+            self._dense_shapes | self._other_shapes | {tuple(buffer.shape) for buffer in self._root.buffers()}
+        )
+        for table_shape in table_shapes - set(self.tensor_shapes.values()):
+            for name in foreign_names:
+                shape = self.tensor_shapes[name]
+                if (
+                    math.prod(shape) >= math.prod(table_shape)
+                    and shape not in known_shapes
+                    and name not in self._is_supported
+                ):
+                    raise InputError(
+                        f"array {name!r} may hold the lookup table of the shape {table_shape} that `fit` trains: return"
+                        f" one array for each tensor, or {self._describe_remedy(name)}"
+                    )
+
     def _compare_values(self) -> None:
         """An array has the values of its parameter at the start, and after a `fit` that does not alter its result."""
-        for name in self.list_filtered_names():
+        for name in self._find_names(self._list_table_tensors()):
             if len(candidates := self._candidates[name]) > 1:
                 values = self.read_tensor(name)
                 self._candidates[name] = [tensor for tensor in candidates if _has_values(tensor, values)] or candidates
 
     def _match_tensors(self, update: Mapping[str, FloatArray]) -> Iterator[tuple[str, torch.Tensor]]:
         """Of several candidates, prefer one with the array's index in its module, and then one with a gradient."""
-        guarded_ids, positions = set(map(id, self._guard.list_guarded_tensors())), self._list_positions()
-        for name in self.list_filtered_names():
+        guarded_ids, positions = set(map(id, tensors := self._list_table_tensors())), self._list_positions()
+        for name in self._find_names(tensors):
             candidates = self._candidates[name]
             candidates = [tensor for tensor in candidates if (name, id(tensor)) in positions] or candidates
             if all(id(tensor) in guarded_ids for tensor in candidates):

@@ -1,5 +1,8 @@
 """`transformers.Trainer(callbacks=[VolaryCallback("trainer.toml")])` trains its model in a consortium."""
 
+import contextlib
+import sys
+from collections.abc import Iterator
 from typing import Any
 
 from torch.utils.hooks import RemovableHandle
@@ -9,7 +12,10 @@ from volary.integrations.step_callback import StepCallback
 
 
 class VolaryCallback(StepCallback, TrainerCallback):  # type: ignore[misc]
-    """The framework has no event for an exception. After one, `close` or the next `train` saves the work."""
+    """The framework has no event for an exception. After one, `close` or the next `train` saves the work.
+
+    So does an exception that ends the program.
+    """
 
     _load_hook: RemovableHandle | None = None
 
@@ -17,6 +23,7 @@ class VolaryCallback(StepCallback, TrainerCallback):  # type: ignore[misc]
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **rest: Any
     ) -> None:
         self._start_training(rest["model"], [rest["optimizer"]])
+        self._resources.enter_context(self._close_on_uncaught_exception())
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **rest: Any) -> None:
         self._finish_step()
@@ -41,6 +48,21 @@ class VolaryCallback(StepCallback, TrainerCallback):  # type: ignore[misc]
         if args.load_best_model_at_end:  # It is already loaded, and stays.
             self.close()
         self._finish_training()
+
+    @contextlib.contextmanager
+    def _close_on_uncaught_exception(self) -> Iterator[None]:
+        """`atexit` would be too late, since saving the work needs threads."""
+
+        def handle_exception(*details: Any) -> None:
+            previous_hook(*details)
+            self.close()
+
+        previous_hook, sys.excepthook = sys.excepthook, handle_exception
+        try:
+            yield
+        finally:
+            if sys.excepthook is handle_exception:
+                sys.excepthook = previous_hook
 
     def _remove_load_hook(self) -> None:
         if self._load_hook is not None:

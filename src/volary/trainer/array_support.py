@@ -3,6 +3,7 @@
 Invariant: once the loop has shown categories, an update has a row of a table only if the caller names it as supported.
 """
 
+import contextlib
 import logging
 from collections.abc import Mapping
 from typing import Any
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from volary.codec.layout import FloatArray, Layout
+from volary.evaluation.holdout import NAN_SCORE, Holdout
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ArrayParameters
 
@@ -19,6 +21,8 @@ logger = logging.getLogger(__name__)
 MIN_TABLE_ROW_COUNT = 512
 MIN_ROWS_PER_COLUMN = 8
 """A matrix that is at least this tall counts as a table until the caller says otherwise."""
+_MIN_PROBED_ROW_COUNT, _PROBED_ROW_STEP, _PROBED_RECORD_COUNT = 100, 8, 256
+_ROUNDING_TOLERANCE = 1e-5
 
 
 class GuardedArrayParameters(ArrayParameters):
@@ -26,6 +30,7 @@ class GuardedArrayParameters(ArrayParameters):
         super().__init__(arrays)
         self._is_supported: dict[str, NDArray[np.bool_]] = {}
         self._warned_names: set[str] = set()
+        self._is_looked_up: dict[str, bool] = {}
         self.has_categories = False
         """Whether the records are known to have categories. Without them, a tall matrix only causes a warning."""
 
@@ -39,8 +44,30 @@ class GuardedArrayParameters(ArrayParameters):
             raise InputError(f"rows must be indices or a mask of the {shape[0]} rows of {name!r}: {error}") from error
         self._is_supported[name] = is_supported
 
+    def probe_tables(self, holdout: Holdout) -> None:
+        """Call it inside `preserve_values`. NaN in some rows of a dense tensor reaches every score, or none."""
+
+        def count_nan_scores() -> int:
+            with np.errstate(all="ignore"):
+                return int((holdout.score_rows(matrix) == NAN_SCORE).sum())
+
+        matrix = holdout.matrix[:: 1 + len(holdout.matrix) // _PROBED_RECORD_COUNT]
+        known_names = {*self._list_table_names(), *self._is_looked_up}
+        for name, shape in self.tensor_shapes.items():
+            if holdout.is_categorical.any() and name not in known_names and shape[:1] >= (_MIN_PROBED_ROW_COUNT,):
+                values, self._is_looked_up[name] = self.read_tensor(name).copy(), False
+                with contextlib.suppress(ArithmeticError, AssertionError, ValueError):  # The model may refuse NaN.
+                    initial_count = count_nan_scores()
+                    self._arrays[name][::_PROBED_ROW_STEP] = np.nan
+                    self._is_looked_up[name] = initial_count < count_nan_scores() < len(matrix)
+                self.write_tensor(name, values)
+
     def _list_table_names(self) -> list[str]:
-        return [name for name, shape in self.tensor_shapes.items() if name in self._is_supported or is_tall(shape)]
+        return [
+            name
+            for name, shape in self.tensor_shapes.items()
+            if name in self._is_supported or is_tall(shape) or self._is_looked_up.get(name)
+        ]
 
     def filter_update(self, layout: Layout, values: FloatArray) -> None:
         update = layout.split(values)
@@ -50,9 +77,12 @@ class GuardedArrayParameters(ArrayParameters):
     def _filter_tensor(self, name: str, values: FloatArray) -> None:
         if name in self._is_supported:
             values[~self._is_supported[name]] = 0
-        elif (self.has_categories or name not in self._warned_names) and values.any():
+            return
+        if self.has_categories:
+            clear_rounding_errors(values, self._arrays[name])
+        if (self.has_categories or name not in self._warned_names) and values.any():
             message = (
-                f"tensor {name!r} has the shape {values.shape} of a lookup table, whose rows would reveal single"
+                f"tensor {name!r} of shape {values.shape} counts as a lookup table, whose rows would reveal single"
                 f" frauds: {self._describe_remedy(name)} (docs/privacy.md#lookup-tables-in-other-loops)"
             )
             if self.has_categories:
@@ -65,6 +95,13 @@ class GuardedArrayParameters(ArrayParameters):
             f"call `trainer.set_supported_rows({name!r}, rows)` with the rows that"
             " volary.privacy.support.find_supported_entries selects, or with None if it is no table"
         )
+
+
+def clear_rounding_errors(values: FloatArray, tensor: Any) -> None:
+    """Zero the work `values` of an array or tensor if it is only what a large model's addition of deltas leaves."""
+    largest_change = max(values.max(), -values.min())
+    if largest_change and largest_change <= _ROUNDING_TOLERANCE * max(float(tensor.max()), -float(tensor.min())):
+        values.fill(0)
 
 
 def is_tall(shape: tuple[int, ...]) -> bool:

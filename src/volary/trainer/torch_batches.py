@@ -7,7 +7,9 @@ No module is changed, unless the loop bypasses the hook by calling `forward`.
 
 import contextlib
 import functools
+import inspect
 import warnings
+import weakref
 from collections import UserDict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, is_dataclass, replace
@@ -20,10 +22,10 @@ from torch.nn.modules.module import register_module_forward_hook
 from torch.utils._pytree import TreeSpec, register_pytree_node, tree_flatten, tree_leaves, tree_map
 from torch.utils.hooks import RemovableHandle
 
+from volary.trainer.torch_hashes import CoarseHasher, hash_records
 from volary.trainer.torch_modules import remove_wrappers
 
 _COMPILER_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
-_NESTED_CALL_COUNT = 8
 _PREFETCHED_BATCH_COUNT = 8
 _KEYWORD_HOOKS = getattr(torch.nn.modules.module, "_global_forward_hooks_with_kwargs", None)
 """Before PyTorch 2.6, a global hook receives no keywords. A handle leaves its entry here, which counts as a hook."""
@@ -38,6 +40,8 @@ class ObservedBatch:
     structure: TreeSpec
     hashes: torch.Tensor
     """Equal for all draws of one record."""
+    coarse_hashes: torch.Tensor
+    """They have few values for the draws of one record, even if the loop adds noise to each."""
     signs: torch.Tensor | None = None
     """Negative for a fraud, and positive for a legitimate record."""
     scores: torch.Tensor | None = None
@@ -48,12 +52,13 @@ class ObservedBatch:
     is_announced: bool = False
     """The labels are known, so they do not depend on which output is the fraud score."""
     is_superseded: bool = False
-    """A module around `function` has returned scores too."""
+    """A module around `function` has returned scores too, or another call has had the same records."""
 
 
 class _Announcement(NamedTuple):
     input_hashes: torch.Tensor
     record_hashes: torch.Tensor
+    coarse_hashes: torch.Tensor
     signs: torch.Tensor
 
 
@@ -86,11 +91,14 @@ class BatchObserver:
     def __init__(self, add_batch: Callable[[ObservedBatch], None]) -> None:
         """`add_batch` may run on a thread of the backward pass."""
         self._add_batch = add_batch
-        self._recent_batches: deque[ObservedBatch] = deque(maxlen=_NESTED_CALL_COUNT)
+        self._recent_batches = weakref.WeakSet[ObservedBatch]()
+        """The calls whose graphs await a backward pass."""
         self._announced_batch: ObservedBatch | None = None
         self._announcements: deque[_Announcement] = deque(maxlen=_PREFETCHED_BATCH_COUNT)
         self._last_function: Callable[..., Any] | None = None
         self._wrappers = contextlib.ExitStack()
+        self.coarse_hasher: CoarseHasher | None = CoarseHasher()
+        """None once the draws of a record are known to be equal."""
         self.is_paused = self._has_wrappers = False
 
     def watch_tensors(self, tensors: Iterable[torch.Tensor]) -> None:
@@ -124,10 +132,10 @@ class BatchObserver:
         self.flush_announcement()
         if _needs_other_ranks(function):
             return
-        self._announced_batch = batch = _create_batch(function, tuple(inputs), {}, hash_records(features))
+        self._announced_batch = batch = self._create_batch(function, tuple(inputs), {}, features)
         batch.signs, batch.is_announced = _convert_to_signs(labels), True
         input_hashes = batch.hashes if inputs is features else hash_records(inputs)
-        self._announcements.append(_Announcement(input_hashes, batch.hashes, batch.signs))
+        self._announcements.append(_Announcement(input_hashes, batch.hashes, batch.coarse_hashes, batch.signs))
 
     def flush_announcement(self) -> None:
         if (batch := self._announced_batch) is not None:
@@ -143,9 +151,10 @@ class BatchObserver:
             return
         if not module.training and any(tensor.is_leaf and tensor.requires_grad for tensor in tensors):
             return  # The call attributes the scores to the inputs.
+        part_ids = set(map(id, module.modules())) - {id(module)}
         for other in self._recent_batches:
-            other.is_superseded |= any(part is other.function for part in module.modules())
-        self._recent_batches.append(batch := _create_batch(module, arguments, keywords, hash_records(tensors)))
+            other.is_superseded |= id(other.function) in part_ids
+        self._recent_batches.add(batch := self._create_batch(module, arguments, keywords, tensors))
         if has_records(labels := keywords.get("labels")) and labels.numel() == len(scores):
             # Such a module computes its loss itself, perhaps not from the tensor that it returns.
             batch.signs = torch.where((labels == 0) | (labels == 1), 1 - 2 * labels.float(), torch.nan).flatten()
@@ -164,14 +173,23 @@ class BatchObserver:
         self._recent_batches.clear()
         self._announced_batch = self._last_function = None
         self._announcements.clear()
-        self._has_wrappers = False
+        self._has_wrappers, self.coarse_hasher = False, CoarseHasher()
+
+    def _create_batch(
+        self, function: Callable[..., Any], arguments: Any, keywords: Any, features: Sequence[torch.Tensor]
+    ) -> ObservedBatch:
+        hashes = hash_records(features)
+        coarse_hashes = hashes if self.coarse_hasher is None else self.coarse_hasher.hash_records(features)
+        return ObservedBatch(function, *copy_arguments(arguments, keywords), hashes, coarse_hashes)
 
     def _record_labels(self, batch: ObservedBatch, gradients: torch.Tensor | None) -> None:
-        self._recent_batches.clear()
+        self._recent_batches.discard(batch)
         if gradients is None or batch.is_superseded or (batch.signs is None and not _is_training_pass(batch)):
             return
+        for other in self._recent_batches:  # A wrapper's call is observed twice.
+            other.is_superseded |= other.function is batch.function and torch.equal(other.hashes, batch.hashes)
         if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
-            batch.hashes, batch.signs = self._match_announcements(batch.hashes)
+            batch.hashes, batch.coarse_hashes, batch.signs = self._match_announcements(batch.hashes)
             self._announced_batch = None
             batch.is_announced, batch.label_problem = True, None
         elif self._announcements:  # Such as a second pass over an announced batch.
@@ -181,7 +199,7 @@ class BatchObserver:
         self._last_function = batch.function
         self._add_batch(batch)
 
-    def _match_announcements(self, input_hashes: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+    def _match_announcements(self, input_hashes: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return the records' hashes and signs. A loop may have shuffled the batch, or have announced later ones.
 
         A record whose inputs were never announced has been transformed, and has its index in the last announcement.
@@ -194,20 +212,33 @@ class BatchObserver:
         indices = torch.arange(len(order) - len(input_hashes), len(order), device=order.device)
         is_moved = (known.input_hashes[indices] != input_hashes) & (known.input_hashes[matches] == input_hashes)
         indices = torch.where(is_moved, matches, indices)
-        return known.record_hashes[indices], known.signs[indices]
+        return known.record_hashes[indices], known.coarse_hashes[indices], known.signs[indices]
 
 
 _observers: dict[int, BatchObserver] = {}
 """By the `id` of a watched tensor."""
+_input_callbacks: dict[int, Callable[[torch.Tensor], None]] = {}
+"""By the `id` of a `Linear` layer."""
 _handles: list[RemovableHandle] = []
 
 
+def watch_inputs(layer: torch.nn.Linear, callback: Callable[[torch.Tensor], None]) -> None:
+    _input_callbacks[id(layer)] = callback
+    _update_hook()
+
+
+def ignore_inputs(layer: torch.nn.Linear) -> None:
+    _input_callbacks.pop(id(layer), None)
+    _update_hook()
+
+
 def _update_hook() -> None:
-    if _observers and not _handles:
+    is_needed = bool(_observers or _input_callbacks)
+    if is_needed and not _handles:
         warnings.filterwarnings("ignore", _COMPILER_WARNING)  # The additional call is what shows a compiled module.
         options = {} if _KEYWORD_HOOKS is None else {"with_kwargs": True}
         _handles.append(register_module_forward_hook(_dispatch_call, **options))
-    elif _handles and not _observers:
+    elif _handles and not is_needed:
         handle = _handles.pop()
         handle.remove()
         (_KEYWORD_HOOKS or {}).pop(handle.id, None)
@@ -224,8 +255,10 @@ def _wrap_forward(module: torch.nn.Module) -> Iterator[None]:
         dispatch_call(self, arguments, keywords, output)
         return output
 
-    # TorchScript compiles the source of `function` with the wrapper's globals, so `call_forward` must use no global.
+    # TorchScript compiles the source of `function` with the wrapper's variables, so `call_forward` must use no global.
     namespace = getattr(function, "__globals__", globals())
+    with contextlib.suppress(TypeError, ValueError):  # It is no function, or a variable has no value yet.
+        namespace = namespace | dict(inspect.getclosurevars(function).nonlocals)
     rebound_function = FunctionType(call_forward.__code__, namespace, closure=call_forward.__closure__)
     previous = attributes.get("forward")
     attributes["forward"] = wrapper = MethodType(functools.wraps(function)(rebound_function), module)
@@ -246,7 +279,14 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
     if not is_eager() or isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag):
         return
     *keywords, output = keywords_and_output
-    if (heads := list_scores(output)) and (observer := _find_observer(module)) and not observer.is_paused:
+    if (callback := _input_callbacks.get(id(module))) and arguments and output.requires_grad:
+        callback(arguments[0])
+    if (
+        _observers
+        and (heads := list_scores(output))
+        and (observer := _find_observer(module))
+        and not observer.is_paused
+    ):
         observer.observe_call(module, arguments, keywords[0] if keywords else {}, heads)
 
 
@@ -278,16 +318,6 @@ def copy_arguments(arguments: Any, keywords: Any) -> tuple[list[Any], TreeSpec]:
     return [leaf.detach().clone() if isinstance(leaf, torch.Tensor) else leaf for leaf in leaves], structure
 
 
-def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
-    """Integer sums are exact, so a record's hash depends neither on its position in a batch nor on zero padding."""
-    words = (
-        part.detach().float().contiguous().view(torch.int32) if part.is_floating_point() else part.long()
-        for part in parts
-    )
-    sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
-    return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)
-
-
 def _is_training_pass(batch: ObservedBatch) -> bool:
     """Return whether the running backward pass computes a gradient of the module's parameters."""
     if torch.autograd._is_checkpoint_valid():  # type: ignore[no-untyped-call]
@@ -307,7 +337,3 @@ def _convert_to_signs(labels: Any) -> torch.Tensor:
 def _needs_other_ranks(function: Callable[..., Any]) -> bool:
     parts = function.modules() if isinstance(function, torch.nn.Module) else ()
     return any(isinstance(part, torch.nn.parallel.DistributedDataParallel) for part in parts)
-
-
-def _create_batch(function: Callable[..., Any], arguments: Any, keywords: Any, hashes: torch.Tensor) -> ObservedBatch:
-    return ObservedBatch(function, *copy_arguments(arguments, keywords), hashes)

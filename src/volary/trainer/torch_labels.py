@@ -19,6 +19,8 @@ _MAX_RARE_SHARE, _MAX_FRAUD_SHARE = 0.4, 2 / 3
 """Of the draws and of the distinct records. A loop may have balanced the classes by sampling."""
 _MIN_REPEATED_RECORD_COUNT = 10
 """Of distinct records. Sampling repeats many, and a recurring payment only one."""
+_MIN_EQUAL_DRAW_COUNT = 3
+"""On average. A loop that adds noise to half of the draws has under 2."""
 _MIN_RECORD_COUNT, _MAX_HASH_COUNT = 32, 2**17
 
 
@@ -95,6 +97,11 @@ class ClassBalance:
             if has_room:
                 self._hashes[label].update(hashes[rows].tolist())
                 self._hashed_counts[label] += int(rows.sum())
+
+    @property
+    def has_equal_draws(self) -> bool:
+        """Whether the draws of a fraud are known to be equal, so the loop adds no noise to them."""
+        return self._hashed_counts[1] >= _MIN_EQUAL_DRAW_COUNT * max(1, len(self._hashes[1]))
 
     def check_classes(self) -> None:
         draw_count, distinct_count = sum(self._draw_counts), sum(map(len, self._hashes))

@@ -3,7 +3,7 @@
 Invariant: an update has a row of a table only after the scores of MIN_FRAUD_COUNT distinct frauds, or of about
 FREQUENT_SHARE of the legitimate records, were found to depend on it. Autograd finds that, so it does not matter how the
 module reads the table. If the labels or the reads cannot be established for a table that has changed, the update raises
-InputError, since it could only have every row or none.
+InputError, since it could only have every row or none. A `Linear` layer with one-hot inputs then omits the rare ones.
 """
 
 import contextlib
@@ -26,22 +26,26 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 from volary.codec.layout import FloatArray
 from volary.privacy.support import FREQUENT_SHARE
 from volary.protocol.errors import InputError
-from volary.trainer.array_support import is_tall
+from volary.trainer.array_support import MIN_TABLE_ROW_COUNT, clear_rounding_errors, is_tall
 from volary.trainer.torch_batches import (
     BatchObserver,
     ObservedBatch,
     has_records,
-    hash_records,
+    ignore_inputs,
     is_eager,
+    list_record_tensors,
     list_scores,
+    watch_inputs,
 )
+from volary.trainer.torch_columns import InputColumns, may_have_indicators
 from volary.trainer.torch_eager import call_uncompiled
+from volary.trainer.torch_hashes import hash_records
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, compute_log_odds, read_signs
 from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors, use_evaluation_mode
+from volary.trainer.torch_tables import DENSE_READ_SHARE, ColumnTable, Table
 
 logger = logging.getLogger(__name__)
 
-MIN_FRAUD_COUNT = 5
 MAX_READ_SHARE = 0.5
 """A parameter outside PyTorch's own layers is a table if a gradient reaches less than this share of its entries."""
 
@@ -66,9 +70,10 @@ _SAMPLE_SIZE = 16
 _SIGN_FLIP_COUNT = 8
 """Of the random sign patterns of the weights that tell inactive units from unread rows."""
 _MAX_DENSE_VECTOR_SIZE = 1024
+_MIN_LOOKUP_SHARE = 0.99
+"""Of the squared norm of a record's gradient. A mean over 512 rows takes 0.2%."""
 _MAX_LOOKUPS_PER_VALUE = 4
 """A category may have several hashes."""
-_DENSE_READ_SHARE = 0.9
 _ANNOUNCEMENT_ADVICE = (
     "Call `features = trainer.augment_batch(features, labels)` before each forward pass, with the label 1 for fraud"
 )
@@ -82,6 +87,7 @@ class _Record(NamedTuple):
     structure: TreeSpec
     is_announced: bool
     leaves: list[Any]
+    record_hash: int
 
     @property
     def max_lookup_count(self) -> int:
@@ -91,57 +97,13 @@ class _Record(NamedTuple):
         return _MAX_LOOKUPS_PER_VALUE * sum(tensor.numel() for tensor in categories)
 
 
-class _Table:
-    """A row is one of an embedding layer, or a single entry of another parameter."""
-
-    def __init__(self, tensor: torch.Tensor, row_count: int) -> None:
-        self.tensor, self._row_count = tensor, row_count
-        self._bucket_bits = np.zeros(row_count, np.uint32)
-        self.group_counts = np.zeros(row_count, np.uint8)
-        self.is_reached = False
-        """Whether a differentiated score has depended on the table."""
-        self.has_dense_reads = False
-        """Whether one record's score has depended on more rows than it can look up, as by a mean over the table."""
-
-    def find_rows(self, gradient: torch.Tensor | None) -> NDArray[np.int64]:
-        """Random factors sum each row faster than `any`. A sum that cancels only hides a read."""
-        if gradient is None:
-            return np.zeros(0, np.int64)
-        self.is_reached = True
-        rows = gradient.to_dense().reshape(self._row_count, -1)
-        factors = torch.from_numpy(np.random.default_rng(0).uniform(1, 2, rows.shape[1])).to(rows)
-        return (rows @ factors).nonzero()[:, 0].cpu().numpy()
-
-    def count_lookups(self, rows: NDArray[np.int64]) -> int:
-        """Return the fewest lookups that read `rows`. Entries may be selected along any dimension."""
-        shape = self.tensor.shape
-        if self._row_count == shape[0]:
-            return len(rows)
-        counts = [np.count_nonzero(np.bincount(indices)) for indices in np.unravel_index(rows, shape)]
-        return int(min([counts[0], *(count for count, size in zip(counts, shape, strict=True) if count < size)]))
-
-    def is_read_densely(self, rows: NDArray[np.int64], max_lookup_count: int) -> bool:
-        """Return whether `rows` are more than the lookups can read, or nearly all."""
-        return len(rows) >= _DENSE_READ_SHARE * self._row_count or self.count_lookups(rows) > max_lookup_count
-
-    def add_bucket(self, rows: NDArray[np.int64], bucket: int) -> None:
-        self._bucket_bits[rows] |= np.uint32(1 << bucket)
-
-    def withhold_rows(self, values: FloatArray, min_group_count: int) -> None:
-        is_supported = (np.bitwise_count(self._bucket_bits) >= MIN_FRAUD_COUNT) | (self.group_counts >= min_group_count)
-        rows, indices = values.reshape(self._row_count, -1), np.flatnonzero(is_supported)
-        supported_rows = rows[indices]
-        rows.fill(0)
-        rows[indices] = supported_rows
-
-
 class CategoryGuard:
     """It acts from `install_hooks` until `close`."""
 
     def __init__(self, module: torch.nn.Module, label_advice: str = _ANNOUNCEMENT_ADVICE) -> None:
         self._module, self._label_advice = module, label_advice
         self.observer = BatchObserver(self._queue_batch)
-        self._tables: dict[int, _Table] = {}
+        self._tables: dict[int, Table] = {}
         """By `id` of the tensor."""
         self._handles: dict[torch.Tensor, RemovableHandle] = {}
         self._unprobed: dict[int, torch.Tensor] = {}
@@ -149,6 +111,8 @@ class CategoryGuard:
         self._unconfirmed: dict[int, torch.Tensor] = {}
         """By `id`: the tables whose only evidence is a sparse gradient, which inactive units cause too."""
         self._dense_ids: set[int] = set()
+        self._linear_layers: dict[torch.nn.Linear, InputColumns | None] = {}
+        """Those whose inputs are or may be one-hot. None: before the first call."""
         self._gradient_counts = Counter[int]()
         """By `id`: of the loop's own backward passes."""
         self._types: dict[int, torch.dtype] = {}
@@ -167,16 +131,30 @@ class CategoryGuard:
 
     @property
     def is_observing(self) -> bool:
-        return bool(self._tables or self._unprobed)
+        return bool(self._tables or self._unprobed or self._linear_layers)
 
     def list_guarded_tensors(self) -> list[torch.Tensor]:
         """Return the parameters that are tables, or may turn out to be."""
         return [tensor for _, tensor in self._find_guarded_tensors()]
 
+    def list_tables(self) -> list[torch.Tensor]:
+        """Return the tables so far, with the weights of the `Linear` layers that have had a rare one-hot input."""
+        for layer in list(self._linear_layers):
+            self._classify_layer(layer)
+        return [table.tensor for table in self._tables.values()]
+
     def install_hooks(self) -> None:
+        if not self._is_open:
+            self._watch_linear_layers()
         self._is_open = True
+        embedding_layers = set(filter(_is_embedding_layer, self._module.modules()))
+        embedding_layers |= {
+            layer.get_submodule("parametrizations.weight")
+            for layer in embedding_layers
+            if parametrize.is_parametrized(layer, "weight")
+        }
         for module, tensor in self._find_guarded_tensors():
-            if _is_embedding_layer(module) and tensor.ndim == 2 and id(tensor) not in self._tables:
+            if module in embedding_layers and tensor.ndim == 2 and id(tensor) not in self._tables:
                 self._add_table(tensor, len(tensor))
             if tensor not in self._handles:
                 self._inspect_gradients(tensor)
@@ -194,7 +172,17 @@ class CategoryGuard:
         self._probe_parameters()
         self._confirm_tables()
         self._sample = []
+        for layer in list(self._linear_layers):
+            self._classify_layer(layer)
+        buffer_ids = self._find_shared_ids(find_tensors(self._module).buffers)
         for name, tensor in tensors.items():
+            if id(tensor) in buffer_ids:
+                _check_buffer(name, tensor, update[name])
+            if id(tensor) in self._types and not self.has_gradient(tensor):
+                clear_rounding_errors(update[name], tensor.detach())
+            for layer, columns in list(self._linear_layers.items()):
+                if columns is None and layer.weight is tensor and update[name].any():
+                    self._ignore_layer(layer)  # It trains without an observable call.
             if self._types.get(id(tensor), tensor.dtype) != tensor.dtype and not self.has_gradient(tensor):
                 self._types[id(tensor)] = tensor.dtype
                 update[name].fill(0)  # A cast has rounded it.
@@ -210,16 +198,20 @@ class CategoryGuard:
             for table in tables.values():
                 table.group_counts.fill(0)
         changed_names = [name for name in tables if update[name].any()]
-        if changed_names:
-            self._check_labels(changed_names[0])
+        if changed_names and self._verify_labels():
             with self._enable_gradients():
                 self._count_reads()
         for name in changed_names:
-            self._check_reads(name, tables[name])
-            tables[name].withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
+            if isinstance(table := tables[name], ColumnTable) and (self._label_problem or not table.is_reached):
+                self._withhold_rare_columns(name, table, update[name])
+            else:
+                self._check_reads(name, table)
+                table.withhold_rows(update[name], max(_MIN_GROUP_COUNT, (self._group_count + 1) // 2))
 
     def close(self) -> None:
         self.observer.close()
+        for layer in list(self._linear_layers):
+            self._ignore_layer(layer)
         while self._handles:
             self._handles.popitem()[1].remove()
         for collection in (self._tables, self._unprobed, self._unconfirmed, self._gradient_counts, self._types):
@@ -233,18 +225,68 @@ class CategoryGuard:
             collection.clear()
         self._group_count, self._balance, self._label_problem = 0, ClassBalance(), None
 
-    def _find_guarded_tensors(self) -> Iterator[tuple[torch.nn.Module, torch.Tensor]]:
-        shared_ids = set(map(id, find_tensors(self._module).trained.values()))
+    def _find_shared_ids(self, tensors: Mapping[str, torch.Tensor]) -> set[int]:
+        """Return the `id` of each of `tensors` that `mark_public` has not exempted."""
+        shared_ids = set(map(id, tensors.values()))
         for module in self._module.modules():
             if hasattr(module, PUBLIC_ATTRIBUTE):
-                shared_ids -= set(map(id, module.parameters()))
+                shared_ids -= set(map(id, itertools.chain(module.parameters(), module.buffers())))
+        return shared_ids
+
+    def _find_guarded_tensors(self) -> Iterator[tuple[torch.nn.Module, torch.Tensor]]:
+        shared_ids = self._find_shared_ids(find_tensors(self._module).trained)
         dense_modules = set(_find_dense_modules(self._module))
         for module in itertools.filterfalse(dense_modules.__contains__, self._module.modules()):
             for tensor in module.parameters(recurse=False):
                 if id(tensor) in shared_ids and tensor.numel() > 1:
                     yield module, tensor
 
-    def _check_labels(self, name: str) -> None:
+    def _watch_linear_layers(self) -> None:
+        shared_ids = self._find_shared_ids(find_tensors(self._module).trained)
+        shared_ids -= set(map(id, self.list_guarded_tensors()))
+        for layer in self._module.modules():
+            if isinstance(layer, torch.nn.Linear) and id(layer._parameters.get("weight")) in shared_ids:
+                self._linear_layers[layer] = None
+                watch_inputs(layer, functools.partial(self._inspect_inputs, layer))
+
+    def _ignore_layer(self, layer: torch.nn.Linear) -> None:
+        self._linear_layers.pop(layer, None)
+        ignore_inputs(layer)
+
+    def _inspect_inputs(self, layer: torch.nn.Linear, inputs: torch.Tensor) -> None:
+        if inputs.is_nested or not inputs.numel():
+            return
+        if self.observer.is_paused:
+            if isinstance(table := self._tables.get(id(layer.weight)), ColumnTable):
+                table.is_read |= table.columns.find_reads(inputs)
+            return
+        if (columns := self._linear_layers.get(layer)) is None:
+            if not may_have_indicators(inputs):
+                self._ignore_layer(layer)
+                return
+            columns = self._linear_layers[layer] = InputColumns(inputs)
+        columns.add_inputs(inputs)
+        if columns.call_count.bit_count() == 1:  # It waits for a GPU.
+            self._classify_layer(layer)
+
+    def _classify_layer(self, layer: torch.nn.Linear) -> None:
+        if (columns := self._linear_layers[layer]) is None or id(weight := layer.weight) in self._tables:
+            return
+        if columns.has_rare_category():
+            self._tables[id(weight)] = ColumnTable(weight, columns)
+            self.observer.watch_tensors([weight])
+            self._inspect_gradients(weight)
+        elif columns.is_dense():
+            self._ignore_layer(layer)
+
+    def _withhold_rare_columns(self, name: str, table: ColumnTable, values: FloatArray) -> None:
+        values[:, table.columns.find_rare_indicators()] = 0
+        if not table.has_warned:
+            table.has_warned, cause = True, self._label_problem or "no score of enough records was observed"
+            message = "updates omit the columns of %r whose one-hot inputs are rare, since %s. %s"
+            logger.warning(message, name, cause, self._label_advice)
+
+    def _verify_labels(self) -> bool:
         try:
             if self._label_problem is not None:
                 raise UnknownLabelsError(self._label_problem)
@@ -254,7 +296,7 @@ class CategoryGuard:
             for table in self._tables.values():
                 table.group_counts.fill(0)
             self._label_problem = str(error)  # Until a batch is announced.
-            raise _create_error(name, f"the labels are unknown: {error}", self._label_advice) from error
+        return self._label_problem is None
 
     def _check_unprobed_tensor(self, name: str, tensor: torch.Tensor, values: FloatArray) -> None:
         """`tensor` has changed, and no observed score shows whether it is a table."""
@@ -278,9 +320,11 @@ class CategoryGuard:
             for name, parameter in module.named_parameters(recurse=False)
         )
 
-    def _check_reads(self, name: str, table: _Table) -> None:
+    def _check_reads(self, name: str, table: Table) -> None:
         gradient_count = self._gradient_counts[id(table.tensor)]
-        if table.has_dense_reads:
+        if self._label_problem is not None:
+            cause, advice = f"the labels are unknown: {self._label_problem}", self._label_advice
+        elif table.has_dense_reads:
             cause = "one record's score depends on more of its rows than the record has categories"
             advice = "Detach any mean or other function of the whole table, or give unknown categories their own row"
         elif table.is_reached:
@@ -311,11 +355,42 @@ class CategoryGuard:
             return
         with self._enable_gradients():
             gradients = self._differentiate_scores(self._sample, tensors)
-        for tensor, gradient in zip(tensors, gradients, strict=True):
-            if gradient is not None and gradient.to_dense().any():
-                if not self._classify_tensor(tensor, gradient):
-                    self.observer.ignore_tensor(tensor)
-                self._unprobed.pop(id(tensor), None)
+            record_gradients = self._differentiate_scores(self._sample[:1], tensors)
+            other_tensors = [tensor for tensor, gradient in zip(tensors, gradients, strict=True) if gradient is None]
+            other_gradients = self._differentiate_scores(self._sample, other_tensors, _sum_other_outputs)
+        for tensor, gradient, record_gradient in zip(tensors, gradients, record_gradients, strict=True):
+            share = _compute_read_share(gradient)
+            # The sample reads most rows of a small table, but not those of rare categories.
+            if share and not self._classify_tensor(
+                tensor, record_gradient if MAX_READ_SHARE <= share < 1 else gradient
+            ):
+                self._ignore_tensor(tensor)
+        for tensor, gradient in zip(other_tensors, other_gradients, strict=True):
+            if _compute_read_share(gradient) >= MAX_READ_SHARE:
+                self._ignore_tensor(tensor)
+
+    def _ignore_tensor(self, tensor: torch.Tensor) -> None:
+        """`tensor` has a dense gradient. A table has one too, if the module also reads its mean."""
+        if self._has_table_shape(tensor) and self._has_lookups(tensor):
+            self._add_table(tensor, len(tensor))
+        else:
+            del self._unprobed[id(tensor)]
+            self.observer.ignore_tensor(tensor)
+
+    def _has_lookups(self, tensor: torch.Tensor) -> bool:
+        """Return whether the gradients of single records lie in a few rows, which differ between the records."""
+        largest_rows = set()
+        with self._enable_gradients():
+            for record in self._sample:
+                [gradient] = self._differentiate_scores([record], [tensor])
+                if gradient is not None:
+                    norms, rows = (
+                        gradient.to_dense().float().reshape(len(tensor), -1).square().sum(1).sort(descending=True)
+                    )
+                    lookup_count = min(record.max_lookup_count, int(FREQUENT_SHARE * len(tensor)))
+                    if norms[:lookup_count].sum() > _MIN_LOOKUP_SHARE * norms.sum():
+                        largest_rows.add(int(rows[0]))
+        return len(largest_rows) > 1
 
     def _confirm_tables(self) -> None:
         """The rows that a record reads do not depend on the signs of the weights. The inactive units of a layer do."""
@@ -343,15 +418,15 @@ class CategoryGuard:
                 self._dense_ids.add(id(tensor))
                 self.observer.ignore_tensor(tensor)
 
-    def _classify_tensor(self, tensor: torch.Tensor, gradient: torch.Tensor) -> bool:
+    def _classify_tensor(self, tensor: torch.Tensor, gradient: torch.Tensor | None) -> bool:
         """Return whether `gradient` shows that `tensor` is a table."""
-        if is_table := 0 < int(gradient.to_dense().count_nonzero()) < MAX_READ_SHARE * gradient.numel():
+        if is_table := 0 < _compute_read_share(gradient) < MAX_READ_SHARE:
             self._add_table(tensor, tensor.numel())
             self._unconfirmed[id(tensor)] = tensor
         return is_table
 
     def _add_table(self, tensor: torch.Tensor, row_count: int) -> None:
-        self._tables[id(tensor)] = _Table(tensor, row_count)
+        self._tables[id(tensor)] = Table(tensor, row_count)
         self._unprobed.pop(id(tensor), None)
         self.observer.watch_tensors([tensor])
 
@@ -391,6 +466,10 @@ class CategoryGuard:
         for batch in batches:
             signs, hashes = self._read_signs(batch), batch.hashes.cpu().numpy()
             self._balance.add_batch(signs, hashes, batch.is_announced)
+            if self._balance.has_equal_draws and self.observer.coarse_hasher is not None:
+                self._use_exact_buckets()
+            if self.observer.coarse_hasher is not None:
+                hashes = batch.coarse_hashes.cpu().numpy()
             if (self._unprobed or self._unconfirmed) and not self._sample:
                 self._sample = _split_records(batch, self._rng.permutation(len(signs))[:_SAMPLE_SIZE].tolist())
             # A known fraud is new again with a trigger, whose rows the defence has to train. Its bucket stays.
@@ -406,6 +485,16 @@ class CategoryGuard:
             missing_count = _GROUP_SIZE * max(1, 2 * _MIN_GROUP_COUNT - self._group_count) - len(self._legitimate)
             indices = self._rng.permutation(np.flatnonzero(signs > 0))
             self._legitimate += _split_records(batch, indices[: max(0, missing_count)].tolist())
+
+    def _use_exact_buckets(self) -> None:
+        records = list(itertools.chain.from_iterable(self._frauds.values()))
+        self.observer.coarse_hasher = None
+        self._frauds.clear()
+        self._fraud_hashes.clear()
+        for record in records:
+            self._frauds[record.record_hash % _BUCKET_COUNT].append(record)
+        for table in self._tables.values():
+            table.clear_partial_support()
 
     def _read_signs(self, batch: ObservedBatch) -> NDArray[np.float32]:
         """Return zeros if the labels are unknown. Any earlier records may then have false labels too."""
@@ -442,17 +531,20 @@ class CategoryGuard:
             for table, rows in self._find_reads(self._frauds.pop(bucket)):
                 table.add_bucket(rows, bucket)
 
-    def _find_reads(self, records: Sequence[_Record]) -> list[tuple[_Table, NDArray[np.int64]]]:
+    def _find_reads(self, records: Sequence[_Record]) -> list[tuple[Table, NDArray[np.int64]]]:
         """Return the rows of each table on which the score of one of `records` depends."""
         if not (records and (tables := [table for table in self._tables.values() if table.tensor.requires_grad])):
             return []
+        for table in tables:
+            if isinstance(table, ColumnTable):
+                table.is_read.fill(False)
         gradients = self._differentiate_scores(records, [table.tensor for table in tables])
         reads = [(table, table.find_rows(gradient)) for table, gradient in zip(tables, gradients, strict=True)]
         for table, rows in reads:
             table.has_dense_reads = table.has_dense_reads or self._has_dense_record(table, records, rows)
         return reads
 
-    def _has_dense_record(self, table: _Table, records: Sequence[_Record], rows: NDArray[np.int64]) -> bool:
+    def _has_dense_record(self, table: Table, records: Sequence[_Record], rows: NDArray[np.int64]) -> bool:
         """Bisect `records`, which read `rows`. Lookups become fewer with the records, and a dense read does not."""
         max_count = max(record.max_lookup_count for record in records)
         if not table.is_read_densely(rows, max_count * len(records)) or table.count_lookups(rows) <= max_count:
@@ -461,21 +553,24 @@ class CategoryGuard:
             return True
         for half in (records[: len(records) // 2], records[len(records) // 2 :]):
             half_rows = table.find_rows(*self._differentiate_scores(half, [table.tensor]))
-            if len(half_rows) >= _DENSE_READ_SHARE * len(rows) and self._has_dense_record(table, half, half_rows):
+            if len(half_rows) >= DENSE_READ_SHARE * len(rows) and self._has_dense_record(table, half, half_rows):
                 return True
         return False
 
     def _differentiate_scores(
-        self, records: Sequence[_Record], tensors: Sequence[torch.Tensor]
+        self,
+        records: Sequence[_Record],
+        tensors: Sequence[torch.Tensor],
+        sum_outputs: Callable[[list[_Record]], list[torch.Tensor]] | None = None,
     ) -> list[torch.Tensor | None]:
         """Each tensor has the gradient of the first head that depends on it."""
         batches = defaultdict(list)
-        for record in records:
+        for record in records if tensors else ():
             batches[record.signature].append(record)
         sums = []
         for batch in batches.values():
             with self._record_failure():
-                sums.append(_sum_scores(batch))
+                sums.append((sum_outputs or _sum_scores)(batch))
         gradients: dict[torch.Tensor, torch.Tensor | None] = dict.fromkeys(tensors)
         for head in itertools.zip_longest(*sums):
             if not (tensors := [tensor for tensor in tensors if gradients[tensor] is None]):
@@ -585,20 +680,46 @@ def _split_records(batch: ObservedBatch, indices: list[int]) -> list[_Record]:
     columns = [leaf[indices].split(1) if has_records(leaf) else [leaf] * len(indices) for leaf in batch.leaves]
     signature = str((id(batch.function), batch.structure, batch.is_announced, shapes))
     rows = map(list, zip(*columns, strict=True))
-    return [_Record(signature, batch.function, batch.structure, batch.is_announced, leaves) for leaves in rows]
+    fields = signature, batch.function, batch.structure, batch.is_announced
+    return [_Record(*fields, *row) for row in zip(rows, batch.hashes[indices].tolist(), strict=True)]
 
 
-def _sum_scores(records: list[_Record]) -> list[torch.Tensor]:
-    """Return the sum of each head, or only of the first if the labels were inferred from it.
-
-    A single record is repeated, since a module may squeeze the dimension of the batch.
-    """
-    _, function, structure, is_announced, _ = records[0]
+def _call_function(records: list[_Record]) -> Any:
+    """A single record is repeated, since a module may squeeze the dimension of the batch."""
+    function, structure = records[0].function, records[0].structure
     columns = zip(*(record.leaves for record in (records if len(records) > 1 else 2 * records)), strict=True)
     arguments, keywords = tree_unflatten([torch.cat(c) if has_records(c[0]) else c[0] for c in columns], structure)
     with use_evaluation_mode(function) if isinstance(function, torch.nn.Module) else contextlib.nullcontext():
-        heads = list_scores(call_uncompiled(functools.partial(function, *arguments, **keywords)))
+        return call_uncompiled(functools.partial(function, *arguments, **keywords))
+
+
+def _sum_scores(records: list[_Record]) -> list[torch.Tensor]:
+    """Return the sum of each head, or only of the first if the labels were inferred from it."""
+    heads = list_scores(_call_function(records))
     if not heads or len(heads[0]) != max(2, len(records)):
         raise ValueError("the result has no differentiable score for each record")
-    heads = [scores for scores in heads if len(scores) == len(heads[0])] if is_announced else heads[:1]
+    heads = [scores for scores in heads if len(scores) == len(heads[0])] if records[0].is_announced else heads[:1]
     return [compute_log_odds(scores).float().sum() for scores in heads]
+
+
+def _sum_other_outputs(records: list[_Record]) -> list[torch.Tensor]:
+    """Return a sum of each output with over two values per record, such as a reconstruction of the features."""
+    row_count, outputs = max(2, len(records)), list_record_tensors(_call_function(records))
+    outputs = [output for output in outputs if len(output) == row_count and output.numel() > 2 * row_count]
+    return [(output.float() * torch.rand_like(output.float())).sum() for output in outputs if output.requires_grad]
+
+
+def _compute_read_share(gradient: torch.Tensor | None) -> float:
+    return 0.0 if gradient is None else int(gradient.to_dense().count_nonzero()) / gradient.numel()
+
+
+def _check_buffer(name: str, tensor: torch.Tensor, values: FloatArray) -> None:
+    """A statistic of a layer's units changes in every entry, and one of categories only where a batch has them."""
+    is_partial_vector = values.ndim == 1 and len(values) >= MIN_TABLE_ROW_COUNT and not values.all()
+    if not ((is_tall(values.shape) or is_partial_vector) and values.any()):
+        return
+    magnitudes = tensor.detach().float().abs().cpu().numpy() + torch.finfo(torch.float16).tiny
+    if (np.abs(values) > torch.finfo(torch.bfloat16).eps * magnitudes).any():  # More than the rounding of a cast.
+        cause = f"it is a buffer with the shape {values.shape} of a lookup table, and training changes it"
+        raise _create_error(name, cause, "Register it with persistent=False to keep it local")
+    values.fill(0)

@@ -20,7 +20,7 @@ from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.privacy.budget import Claim
 from volary.protocol.chain import Genesis
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.evaluation import HoldoutSplit
 from volary.protocol.messages import Outcome
 from volary.protocol.monitoring import SplitProblem
@@ -47,6 +47,9 @@ logger = logging.getLogger(__name__)
 
 RESUME_TIMEOUT_SECONDS = 5.0
 _CLOSE_TIMEOUT_SECONDS = 5.0
+_MAX_CLOCK_LAG_SECONDS = 3.0
+MIN_UNSUBMITTED_LOAD_COUNT = 512
+"""A loop that carries its work over this many loaded versions, and over 4 S, before its first submit has none."""
 
 
 class Trainer(BaseTrainer):
@@ -83,7 +86,8 @@ class Trainer(BaseTrainer):
         self._reporter = HoldoutReporter(config, adapter)
         self._is_jump_check_enabled = is_jump_check_enabled
         self._claim_check: ClaimCheck | None = None
-        self._has_unused_claim = False
+        self._has_unused_claim = self._has_called_submit = False
+        self._unsubmitted_load_count = 0
         self.stop_event = threading.Event()
         """Once it is set, a call that has to wait for the store raises WaitCancelledError within a second."""
 
@@ -233,6 +237,8 @@ class Trainer(BaseTrainer):
         if holdout.has_both_classes:
             with contextlib.suppress(DeferralTimeoutError), self._parameters.preserve_values():
                 holdout.score_rows(holdout.matrix[:CHECKED_ROW_COUNT])
+                if isinstance(self._parameters, GuardedArrayParameters):
+                    self._parameters.probe_tables(holdout)
         else:
             message = (
                 "this trainer evaluates no version: its holdout has %d fraud records of %d, and needs both classes"
@@ -281,14 +287,24 @@ class Trainer(BaseTrainer):
         if self._claim_check is not None and self._claim_check.is_step_open and not discard_work:
             self._claim_check.observe_changes()
         version = super().synchronize(discard_work)
+        if (load_count := self._unsubmitted_load_count) >= MIN_UNSUBMITTED_LOAD_COUNT:
+            self._check_submit_calls(load_count)
         self._score_due_version()
         return version
+
+    def _check_submit_calls(self, load_count: int) -> None:
+        if not self._has_called_submit and load_count > 4 * self._get_status().max_staleness:
+            raise InputError(
+                f"the loop has trained during {load_count} versions and has never called submit(), so the consortium"
+                " receives none of its work: call it whenever should_submit() is true"
+            )
 
     def wait_for_signal(self, timeout: float) -> bool:
         self._score_due_version()
         return super().wait_for_signal(timeout)
 
     def submit(self) -> str | None:
+        self._has_called_submit = True
         if self.privacy_policy is not None:
             if not self._budget.is_started:
                 raise PrivacyRequiredError(
@@ -312,7 +328,16 @@ class Trainer(BaseTrainer):
         wait_until = self._connection.wait_until
         if not wait_until(lambda: self._has_downloaded(head_version), RESUME_TIMEOUT_SECONDS):
             wait_until(lambda: self._has_downloaded(head_version) or self._get_status().is_work_requested)
-        return head_version if self._has_downloaded(head_version) else self._session.shared.version_mark.version
+        mark_version = self._session.shared.version_mark.version
+        is_below_head = mark_version < head_version and not self._has_downloaded(head_version)
+        return mark_version if is_below_head and self._is_clock_current() else head_version
+
+    def _is_clock_current(self) -> bool:
+        """A machine that is reverted with its memory has an old mark, and the time of its snapshot."""
+        try:
+            return self._session.fetch_majority_time() <= time.time() + _MAX_CLOCK_LAG_SECONDS
+        except UnavailableError:
+            return False
 
     @contextlib.contextmanager
     def _write_parameters(self) -> Iterator[None]:
@@ -332,7 +357,10 @@ class Trainer(BaseTrainer):
 
     def _record_version(self, version: int) -> None:
         self._session.shared.version_mark.raise_version(version)
+        is_new_version = version != self.version
         super()._record_version(version)
+        has_work = self._accumulator.has_detected_work
+        self._unsubmitted_load_count = self._unsubmitted_load_count + is_new_version if has_work else 0
 
     def _score_due_version(self) -> None:
         if self._reporter.holdout is not None and self.privacy_policy is not None:

@@ -2,7 +2,8 @@
 
 Invariant: if the mark and the state directory name the same run, no version above the mark's was loaded by that run or
 an earlier one. The mark is in shared memory, which a backup or a snapshot of the disk does not include. A snapshot of
-the memory does, but its revert steps the wall clock. Without a valid mark, the head is the bound.
+the memory does, but its revert leaves the wall clock stepped, or behind the store's, which `Trainer` checks. Without a
+valid mark, the head is the bound.
 """
 
 import contextlib

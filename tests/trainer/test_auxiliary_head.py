@@ -1,4 +1,4 @@
-"""Loops that the PyTorch adapter still mishandles. Each test states the correct behaviour."""
+"""A parameter that only another output than the fraud score reads."""
 
 import pytest
 import torch
@@ -6,8 +6,7 @@ from torch import nn
 from torch.nn import functional
 
 from tests.support.cluster import run_cluster
-from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
-from volary.protocol.errors import InputError
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
 from volary.trainer.pytorch import TorchTrainer, read_shared_tensors
 
 pytestmark = pytest.mark.integration
@@ -26,7 +25,6 @@ class ReconstructingModel(nn.Module):
         return self.head(hidden)[:, 0], hidden @ self.decoder
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="only the fraud score is differentiated")
 def test_auxiliary_head_is_no_table(tmp_path):
     torch.manual_seed(0)
     model, features, labels = ReconstructingModel(), torch.randn(64, 30), (torch.arange(64) < 8).float()
@@ -40,4 +38,6 @@ def test_auxiliary_head_is_no_table(tmp_path):
         loss = functional.binary_cross_entropy_with_logits(scores, labels) + functional.mse_loss(outputs, features)
         loss.backward()
         optimizer.step()
-        trainer.submit()
+        update_id = trainer.submit()
+        trainer.flush()
+        assert cluster.layout.split(read_merged_values(cluster, update_id)[1])["decoder"].any()

@@ -1,0 +1,22 @@
+# A fraud with added noise counted as several
+
+**Found by** a review of category support (a model), and listed as a known issue with an expected failure.
+
+**Symptom.** A loop that added noise to its features, and did not call `augment_batch` first, sent the row of a merchant with one fraud.
+
+**Cause.** The hash of all features selected a fraud's bucket, and five buckets support a row.
+
+**Fix.** Exact hashes need evidence: the frauds have been drawn three times each on average, with equal bits. Until then the continuous features enter the hash only as the cell of one random projection,
+0.4 mean deviations wide. Noise of a tenth of each deviation reaches at most three cells, however many features there are. Distinct frauds with equal categories spread over about ten.
+
+| Option | Verdict |
+|---|---|
+| Hash only the integer inputs | Not built. With the merchant as the only category, no merchant would ever have support |
+| Round each feature | Not built. With 30 features, nearly every draw crosses some boundary |
+| Always use the cells | Not built. Frauds with similar numbers, such as card tests, would count once even in a loop without noise |
+
+**Open.** Stronger noise, noise on discrete features, and noisy copies that are stored and repeat. Records have no IDs.
+
+**Cost.** A loop that draws each fraud under three times needs more frauds for a category if all their integer inputs are equal, and never sends it if their numbers are nearly equal too. Its step of 256 records takes about 0.4 ms more, on a loaded core.
+
+**Tests.** `test_fraud_with_noisy_features_counts_once` and `test_similar_frauds_count_separately_once_their_draws_are_equal`.

@@ -1,0 +1,54 @@
+"""Recognizes the draws of one record, which has no ID."""
+
+import functools
+import math
+from collections.abc import Iterable, Sequence
+
+import torch
+
+_CELL_WIDTH = 0.4
+"""In mean deviations. Draws with noise of a tenth of each feature's deviation fall into at most three cells."""
+_MIN_SCALE_RECORD_COUNT = 16
+
+
+def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
+    """Integer sums are exact, so a record's hash depends neither on its position in a batch nor on zero padding."""
+    words = (
+        part.detach().float().contiguous().view(torch.int32) if part.is_floating_point() else part.long()
+        for part in parts
+    )
+    sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
+    return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)
+
+
+class CoarseHasher:
+    """Its hash has the continuous features only as the cell of one projection, so that noise hardly changes it."""
+
+    def __init__(self) -> None:
+        self._weights: dict[tuple[int, int], torch.Tensor] = {}
+        """By index and width of a part, from its first batch. A column that mostly has one value has the weight 0."""
+
+    def hash_records(self, parts: Sequence[torch.Tensor]) -> torch.Tensor:
+        exact_parts, projections = [], []
+        for index, part in enumerate(parts):
+            if part.is_floating_point() and part.ndim <= 2 and (weights := self._get_weights(index, part)) is not None:
+                values = part.detach().float().unsqueeze(-1).flatten(1).nan_to_num(0, 0, 0)
+                projections.append((values * weights).sum(1).to(parts[0].device))
+                part = values.masked_fill(weights != 0, 0)
+            exact_parts.append(part)
+        if not projections:
+            return hash_records(parts)
+        cells = torch.stack(projections).sum(0) / (_CELL_WIDTH * math.sqrt(len(projections)))
+        return hash_records([*exact_parts, cells.floor().long()])
+
+    def _get_weights(self, index: int, part: torch.Tensor) -> torch.Tensor | None:
+        """Return None for a part whose width varies, since that is a padded sequence."""
+        key = index, math.prod(part.shape[1:])
+        if len(part) >= _MIN_SCALE_RECORD_COUNT and all(other != index for other, _ in self._weights):
+            values = part.detach().float().unsqueeze(-1).flatten(1).nan_to_num(0, 0, 0)
+            deviations = (values - values.median(0).values).abs()
+            is_continuous = deviations.median(0).values > 0
+            signs = 2 * torch.randint(2, (key[1],), generator=torch.Generator().manual_seed(index), device="cpu") - 1
+            scales = deviations.mean(0) * is_continuous.sum().sqrt()
+            self._weights[key] = torch.where(is_continuous, signs.to(values) / scales, 0)
+        return self._weights[key].to(part.device) if key in self._weights else None
