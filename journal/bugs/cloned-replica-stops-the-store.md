@@ -12,4 +12,4 @@ runs nothing committed for 75 s or more after the partition. Stopping the clone 
 **Not implemented.** A peer could compare `instance_id` at the replica's URL before each start. Every restart would then depend on that request, and a clone that was
 taken with its memory passes no gate.
 
-**Test.** `test_clone_of_a_running_replica_starts_no_etcd` in `tests/store/test_replica_membership.py` is expected to fail. It shows the second process with one ID, not the outage.
+**Test.** `test_clone_of_a_running_replica_starts_no_etcd` in `tests/store/test_replica_membership.py` shows the second process with one ID, not the outage. `test_clone_with_memory_stops_while_only_one_peer_answers` is expected to fail.

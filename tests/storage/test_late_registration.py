@@ -1,5 +1,8 @@
 """Some replicas have released an update as abandoned when the others acknowledge it."""
 
+import time
+from types import SimpleNamespace
+
 import pytest
 
 from tests.support.cluster import wait_until
@@ -8,6 +11,7 @@ from volary.identity.signatures import Signer
 from volary.protocol.roster import Signature
 from volary.protocol.storage import Registration
 from volary.protocol.update import UpdateStatement, compute_update_id
+from volary.store.retention import slices
 from volary.store.shards.bundles import create_bundle
 
 pytestmark = pytest.mark.integration
@@ -60,3 +64,17 @@ async def test_a_restarted_replica_counts_no_copy_that_it_has_released(tmp_path)
         await cluster.start_replicas(0)
         await wait_until(lambda: cluster.replicas[0].storage.holdings.is_durable(update_id))
         assert not list_releasers(cluster, update_id)
+
+
+async def test_a_replica_with_an_old_view_releases_no_update_as_abandoned(tmp_path, monkeypatch):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+        replica, update_id = cluster.replicas[0], "0" * 64
+        holdings, ledger = replica.storage.holdings, SimpleNamespace(view=replica.ledger.view)
+        holdings.apply_changes(cluster.get_node_id(0), {update_id: 1}, now := time.monotonic())
+        monkeypatch.setattr(replica.slice_maintenance, "_ledger", ledger)
+        monkeypatch.setattr(slices, "ABANDONED_SECONDS", 0.0)
+        for view_time, is_kept in ((now - 1, True), (now + 1, False)):
+            ledger.view_time = view_time
+            await replica.slice_maintenance.release_updates()
+            assert (update_id in holdings.change_times) == is_kept

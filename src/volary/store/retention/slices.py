@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import random
-import time
 from collections.abc import Callable, Collection, Iterable, Set
 
 from volary.protocol.monitoring import StorageStatus
@@ -82,7 +81,7 @@ class SliceMaintenance:
         released_ids = [name for name, version in self._versions.items() if version <= last_expired_version]
         # An update that has left the inbox is in the index only once that has caught up.
         if self._chain.get_hash(view.head.version) == view.head.hash and not view.control.is_halted:
-            cutoff = time.monotonic() - ABANDONED_SECONDS
+            cutoff = self._ledger.view_time - ABANDONED_SECONDS  # After a pause, the view lacks newer registrations.
             released_ids += [name for name in new_ids - self._versions.keys() if change_times[name] < cutoff]
         self._storage.inventories.release_updates(released_ids)
         for name in released_ids:
