@@ -7,6 +7,7 @@ it before taking the next replica's disk loses nothing.
 import logging
 import math
 import time
+from collections import deque
 
 from volary.protocol.durability import Inventory
 from volary.protocol.version_ranges import collect_ranges, merge_ranges
@@ -19,6 +20,8 @@ from volary.store.submit.payload_repair import PayloadRepair
 
 MAX_INVENTORY_AGE_SECONDS = 6.0
 """After a longer pause or partition, a replica does not know what it has missed."""
+MAX_OVERLOADED_AGE_SECONDS = 20.0
+"""If the last two inventories were slow too, three times their interval is permitted, up to this."""
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +43,7 @@ class InventoryChecker:
         self._scrubber = scrubber
         self._segment_repair = segment_repair
         self._complete_time = self._inventory_time = -math.inf
+        self._intervals = deque([0.0], 2)
         self._head_version = 0
         self._unfetched_ids: set[str] = set()
         self._had_unreadable_files = False
@@ -47,9 +51,12 @@ class InventoryChecker:
 
     @property
     def is_complete(self) -> bool:
-        is_recent = time.monotonic() - self._complete_time < MAX_INVENTORY_AGE_SECONDS
+        is_recent = time.monotonic() - self._complete_time < self._get_max_age()
         has_chain = self._chain_repair.is_checked and self._segment_repair.is_complete
         return is_recent and has_chain and self._scrubber.is_clean
+
+    def _get_max_age(self) -> float:
+        return max(MAX_INVENTORY_AGE_SECONDS, min(3 * min(self._intervals), MAX_OVERLOADED_AGE_SECONDS))
 
     async def update_inventory(self) -> None:
         was_clean = self._scrubber.is_clean
@@ -60,7 +67,7 @@ class InventoryChecker:
         unfetched_ids = await self._payload_repair.list_unfetched()
         # A write waits for a majority only, so the blobs that are new since the last inventory may still be in transit.
         was_complete = self.is_complete
-        has_recent_inventory = time.monotonic() - self._inventory_time < MAX_INVENTORY_AGE_SECONDS
+        has_recent_inventory = time.monotonic() - self._inventory_time < self._get_max_age()
         last_version = self._head_version if has_recent_inventory else plan.head_version
         # Retention may have deleted the oldest ones meanwhile.
         current_plan = self._archive.get_plan()
@@ -79,6 +86,8 @@ class InventoryChecker:
         )
         self._had_unreadable_files = has_unreadable_files
         self._head_version, self._unfetched_ids = plan.head_version, unfetched_ids
+        if math.isfinite(self._inventory_time):
+            self._intervals.append(time.monotonic() - self._inventory_time)
         self._inventory_time = time.monotonic()
         self._complete_time = -math.inf if ranges or payload_count or not was_clean else self._inventory_time
         if self.is_complete and not was_complete:
