@@ -231,6 +231,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     """The storage nodes that do not answer this replica."""
     save_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
     """The median time that it recently took to save an update, without the upload. None: it saved none."""
+    ledger_read_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
+    """The median duration of its recent reads from etcd's quorum. None while it is unreachable."""
 
 
 class Status(msgspec.Struct, frozen=True):

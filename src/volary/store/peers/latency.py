@@ -1,10 +1,13 @@
 """Finds the replicas that are slow relative to the others, and moves etcd's leadership away from them.
 
 Every write waits for the leader, and etcd keeps a leader for as long as its heartbeats arrive at all.
+Heartbeats also wait for a replica's event loop, so its etcd counts as slow only if the fastest replica's reads are.
 """
 
 import logging
+import statistics
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 
 from volary.protocol.messages import ReplicaHealth
@@ -16,6 +19,9 @@ _MAX_FAST_SECONDS = 0.15
 MIN_TENURE_SECONDS = 15.0
 """etcd refuses writes during a transfer, so leadership must not circulate."""
 _MAX_TRANSFER_ATTEMPTS = 3
+_READ_SAMPLE_COUNT = 5
+_MAX_READ_INTERVAL = 1.0
+"""Any further time without a result counts as the duration of a read."""
 
 logger = logging.getLogger(__name__)
 
@@ -34,12 +40,30 @@ def compute_majority_latencies(replicas: Sequence[ReplicaHealth]) -> dict[str, f
     return latencies
 
 
+def _compute_slow_threshold(fastest_seconds: float) -> float:
+    return _SLOW_FACTOR * fastest_seconds + _SLOW_MARGIN_SECONDS
+
+
 def select_slow_replicas(replicas: Sequence[ReplicaHealth]) -> set[str]:
     latencies = compute_majority_latencies(replicas)
     if (fastest_seconds := min(latencies.values(), default=0.0)) > _MAX_FAST_SECONDS:
         return set()
-    threshold = _SLOW_FACTOR * fastest_seconds + _SLOW_MARGIN_SECONDS
+    threshold = _compute_slow_threshold(fastest_seconds)
     return {member_id for member_id, seconds in latencies.items() if seconds > threshold}
+
+
+class ReadTimer:
+    def __init__(self) -> None:
+        self._durations = deque([0.0], _READ_SAMPLE_COUNT)
+        self._end_time = time.monotonic()
+
+    def record_read(self, start_time: float) -> None:
+        self._end_time = time.monotonic()
+        self._durations.append(self._end_time - start_time)
+
+    def get_seconds(self) -> float:
+        overdue_seconds = time.monotonic() - self._end_time - _MAX_READ_INTERVAL
+        return round(max(statistics.median(self._durations), overdue_seconds), 3)
 
 
 class LeaderPlacement:
@@ -59,8 +83,11 @@ class LeaderPlacement:
         elif time.monotonic() - self._tenure_start_time > MIN_TENURE_SECONDS and replicas[
             0
         ].member_id in select_slow_replicas(replicas):
-            self._attempt_count += 1
             latencies = compute_majority_latencies(replicas)
             successor = min(latencies, key=latencies.__getitem__)
+            read_seconds = next(item.ledger_read_seconds for item in replicas if item.member_id == successor)
+            if read_seconds is not None and read_seconds <= _compute_slow_threshold(latencies[successor]):
+                return
+            self._attempt_count += 1
             logger.warning("slow etcd leader resigns", extra={"successor": successor, "seconds": latencies})
             await self._transfer_leadership(successor)

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -41,6 +41,7 @@ from volary.store.segments.catalog import Catalog
 
 _HOLD_SECONDS = 1.0
 """How long a request waits for a step or a model. It is below the stall timeout of a call between replicas."""
+_MAX_NONCE_COUNT = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +93,8 @@ class Confirmations:
     wait_for_step: Callable[[int], Awaitable[str | None]]
     """Returns the manifest hash that this replica has computed for a sealed version, or None if it is not sealed."""
     check_evaluation: Callable[[EvaluationStatement], Awaitable[Verdict]]
+    _first_versions: dict[str, int] = field(default_factory=dict)
+    """By a recent head's nonce: the head when this replica first saw it."""
 
     async def answer_statements(self, bodies: Sequence[bytes]) -> Answers:
         """Raise IntegrityError if a body is no statement."""
@@ -188,8 +191,15 @@ class Confirmations:
             return _to_verdict(statement.hash == self.chain_verifier.head.hash)
         return _to_verdict(self.chain_verifier.get_verified_hash(statement.version) == statement.hash)
 
+    def _get_first_version(self, nonce: str) -> int:
+        """That head includes each commit from before the nonce existed, so a slow replica need not catch later ones."""
+        version = self._first_versions.setdefault(nonce, self.chain_verifier.head.version)
+        if len(self._first_versions) > _MAX_NONCE_COUNT:
+            del self._first_versions[next(iter(self._first_versions))]
+        return version
+
     def _check_head(self, head: HeadStatement) -> Verdict:
-        is_outdated = bool(head.nonce) and head.version < self.chain_verifier.head.version
+        is_outdated = bool(head.nonce) and head.version < self._get_first_version(head.nonce)
         if is_outdated or head.rollback_version != self.ledger.view.control.get_rollback_version(head.version):
             return Verdict.REFUTED
         if (verdict := self._check_version(head)) is not Verdict.CONFIRMED or not head.outcome_root:

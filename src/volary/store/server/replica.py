@@ -41,7 +41,7 @@ from volary.store.monitoring.contacts import Contacts
 from volary.store.monitoring.evaluation import Evaluations
 from volary.store.monitoring.status import StatusReporter
 from volary.store.peers.calls import Peers
-from volary.store.peers.latency import select_slow_replicas
+from volary.store.peers.latency import ReadTimer, select_slow_replicas
 from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
@@ -173,6 +173,7 @@ class Replica:
         self.lost_rosters = LostRosterReceiver(ledger, blobs, self.membership, self.verifier)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
+        self.read_timer = ReadTimer()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)
         self.roster_changes = RosterChanges(
             ledger,
@@ -376,6 +377,7 @@ class Replica:
             is_fetching_payloads=self.committer.is_fetching_payloads,
             unreachable_storage_ids=tuple(sorted(self.storage.inventories.select_nodes("unreachable"))),
             save_seconds=self.submissions.pacer.save_seconds,
+            ledger_read_seconds=self.read_timer.get_seconds(),
         )
 
     async def update_submit_interval(self) -> None:

@@ -146,7 +146,9 @@ class ReplicaTasks:
                 self._caught_up_rejoin_count = rejoin_count
                 replica.publisher.is_caught_up = True
                 logger.info("serving", extra={"version": replica.ledger.view.head.version})
+            start_time = time.monotonic()
             await replica.ledger.refresh(barrier=False)
+            replica.read_timer.record_read(start_time)
             replica.lost_rosters.apply_revocations()
         except RETRYABLE_ERRORS:
             await asyncio.sleep(POLL_INTERVAL)
