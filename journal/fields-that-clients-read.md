@@ -35,7 +35,7 @@ and storage nodes in their role as clients. *Certified*: a quorum signs it. *Che
 | Verification reports | `reports`, lost numbers | Certified | With a nonce |
 | | `first_retained_version` | Hint | A version that it hides stays unverified in the verdict. An aggregator takes the lowest of two |
 | | A member's own report | Checked | Two replicas agree |
-| Redacted list of updates | All | Open | The audit of a trainer or observer says that it has not checked them |
+| Redacted list of updates | All | Checked | Two replicas agree, unless only one answers. No hash covers them, as the audit says |
 | Pin list | All | Certified | With a nonce. After a false `not_found`, the request is unsigned, and so has no effect |
 | Rollback request | The new version | Checked | It is within 1,024 versions of the head, and two replicas agree, unless only one is reachable. The command then waits for that version's manifest |
 | Pin, unpin, reset, roster change | Success | Checked | The certified state must show it |

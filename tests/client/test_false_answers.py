@@ -55,7 +55,7 @@ def prefer_first_replica(cluster, client):
         endpoint.rank = cluster.urls.index(endpoint.url) / 10
 
 
-async def connect_through_liar(cluster, member_id, answer_request):
+async def connect_through_liar(cluster, member_id, answer_request, honest_index=1):
     """`answer_request(request, forward)` answers for the first replica. `forward(request)` returns a true answer."""
     client = await cluster.connect(member_id)
     send_request = client._transport.send_request
@@ -63,7 +63,7 @@ async def connect_through_liar(cluster, member_id, answer_request):
     async def send_or_lie(url, request, stall_timeout):
         if url != cluster.urls[0]:
             return await send_request(url, request, stall_timeout)
-        return await answer_request(request, lambda item: send_request(cluster.urls[1], item, stall_timeout))
+        return await answer_request(request, lambda item: send_request(cluster.urls[honest_index], item, stall_timeout))
 
     client._transport.send_request = send_or_lie
     prefer_first_replica(cluster, client)
@@ -263,6 +263,15 @@ async def test_false_count_in_a_status_is_not_returned(cluster, monkeypatch):
     client = await connect_to_false_status(cluster, monkeypatch, trainer_count=99)
     status = decode_json(await client._read_path(cluster.urls[0], "/v1/status"), Status)
     assert (await confirm_status(client, status)).trainer_count == len(cluster.trainer_ids)
+
+
+async def test_false_list_of_updates_is_not_returned(cluster):
+    async def omit_updates(request, forward):
+        body = await forward(request)
+        return edit_json(body, merged_ids=[]) if request.path.endswith("/updates") else body
+
+    client = await connect_through_liar(cluster, cluster.trainer_ids[1], omit_updates, honest_index=0)
+    assert len((await client.get_version_updates(1)).merged_ids) == 1
 
 
 async def test_follow_finds_a_rollback_that_one_replica_omits(cluster):

@@ -664,9 +664,13 @@ class StoreClient:
         await self._apply_change(Request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
 
     async def get_version_updates(self, version: int) -> VersionUpdates:
-        return await self._call_json(
-            Request("GET", f"/v1/versions/{version}/updates", max_size=MAX_DOCUMENT_SIZE), VersionUpdates
-        )
+        """Return the list as two replicas state it. No hash covers a redacted record."""
+
+        async def attempt(url: str, _: float) -> VersionUpdates:
+            body = await self._read_path(url, f"/v1/versions/{version}/updates", MAX_DOCUMENT_SIZE)
+            return decode_json(body, VersionUpdates)
+
+        return await self.replicas.call_confirmed(attempt, self.timeout)
 
     async def get_record_block(self, version: int) -> bytes | None:
         """Return the unverified block with the record of `version`, or None unless the replica has archived it."""

@@ -31,7 +31,7 @@ def select_rule_version(view: LedgerView, replicas: Sequence[ReplicaHealth]) -> 
 
 def retain_rule_version(view: LedgerView, head_seal: Seal | None) -> int:
     """For a restore, which knows no replica's release, and so leaves the adoption to the replicas."""
-    rule_version = max(view.max_rule_version, head_seal.rule_version if head_seal else 0)
+    rule_version = max(view.max_rule_version if view.is_initialized else 0, head_seal.rule_version if head_seal else 0)
     return rule_version if rule_version in RULES else RULE_VERSION
 
 
