@@ -7,7 +7,7 @@ import os
 import pytest
 
 from tests.storage.test_partial_failures import get_node_state
-from tests.storage.test_unknown_holders import check_removal_is_refused, raise_read_error
+from tests.storage.test_unknown_holders import check_removal_is_refused, fail_segment_reads, raise_read_error
 from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
 from volary.storage import disk
@@ -110,3 +110,30 @@ async def test_a_revocation_does_not_rely_on_one_copy_whose_loss_is_undetected(t
         await cluster.stop_nodes(1, 2, wipe=True)
         assert cluster.is_on_replica(update_id)
         await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
+
+
+async def test_a_disk_that_accepts_writes_but_fails_reads_is_failing(tmp_path, monkeypatch):
+    monitor = disk.DiskMonitor(tmp_path, 0)
+    await monitor.probe_disk()
+    assert monitor.is_writable
+    with monkeypatch.context() as patch, pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        patch.setattr(os, "pread", raise_read_error)
+        await monitor.probe_disk()
+    assert monitor.is_failing
+
+
+@pytest.mark.integration
+async def test_an_update_that_the_nodes_cannot_read_is_uploaded_again_to_the_replicas(tmp_path, monkeypatch):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_id = await cluster.submit_update(trainer := cluster.trainer_ids[0])
+        fail_segment_reads(monkeypatch)
+        for node in cluster.nodes.values():
+            await node.log.verify_updates([update_id])
+        await wait_until(lambda: update_id in cluster.replicas[0].outcomes.missing_since)
+        client = await cluster.get_client(trainer)
+
+        async def upload_again():
+            await client.submit_update(*cluster.create_sliced_update(trainer), is_retry=True)
+            return cluster.is_on_replica(update_id)
+
+        await wait_until(upload_again)

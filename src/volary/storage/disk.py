@@ -1,4 +1,4 @@
-"""Whether this node's volume accepts writes. A node whose writes fail or hang must count as down for new slices."""
+"""Whether this node's volume keeps writes. One that cannot write, or read a write back, is down for new slices."""
 
 import asyncio
 import errno
@@ -64,6 +64,8 @@ class DiskMonitor:
 
     def _write_probe(self) -> None:
         self.free_bytes = shutil.disk_usage(self._directory).free
-        with open(os.open(self._directory / _PROBE_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+        with open(os.open(self._directory / _PROBE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600), "r+b", 0) as file:
             file.write(b"\0")
             os.fdatasync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            os.pread(file.fileno(), 1, 0)

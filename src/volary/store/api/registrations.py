@@ -21,6 +21,7 @@ from volary.protocol.storage import MAX_BATCH_SIZE, REGISTRATIONS_PATH, Registra
 from volary.protocol.update import compute_update_id
 from volary.store.api.messages import read_object
 from volary.store.api.routes import Route
+from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.membership import Membership
 from volary.store.monitoring.contacts import Contacts
 from volary.store.quorum.certifier import Certifier
@@ -47,6 +48,7 @@ class RegistrationApi:
     verifier: Verifier
     certifier: Certifier
     contacts: Contacts
+    outcomes: Outcomes
 
     def list_routes(self) -> list[Route]:
         return [Route("POST", REGISTRATIONS_PATH, self._register_updates, [Role.STORAGE], is_write=True)]
@@ -84,6 +86,8 @@ class RegistrationApi:
 
         async def wait_for_copies() -> None:
             if not registration.is_stored:
+                if update_id in self.outcomes.missing_since:  # The nodes may lose the next copies in the same way.
+                    raise RefusalError(Reason.BAD_REQUEST, f"update {update_id} was lost; upload it to the replicas")
                 raise _PayloadNeededError
             holdings = self.storage.holdings
             if not await self.storage.inventories.wait_until(lambda: holdings.is_durable(update_id), RESPONSE_SECONDS):

@@ -109,6 +109,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             bank_submits_per_second=replica.config.bank_submits_per_second,
         ),
         RegistrationApi(
+            outcomes=replica.outcomes,
             submissions=replica.submissions,
             storage=replica.storage,
             membership=replica.membership,
