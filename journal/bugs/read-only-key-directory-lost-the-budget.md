@@ -6,7 +6,7 @@
 
 **Cause.** The only copy that all models shared was beside the key.
 
-**Fix.** If that write fails, the copy goes beside the state directory, named by the member's ID. The unit keeps all state directories in one writable directory.
+**Fix.** If that write fails, the copy goes beside the state directory, named after the key and its directory. The member's ID was tried first, but `adapt` and `calibrate` look for the ledger without reading credentials. The unit keeps all state directories in one writable directory.
 
 **Open.** A successor on another volume, as with the Helm chart. It cannot be told from a new trainer.
 

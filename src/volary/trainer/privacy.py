@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 
 from volary.files import read_file_if_readable, write_file_atomically
-from volary.identity.signatures import Signer
 from volary.privacy.budget import Claim, Ledger
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.privacy import PrivacyPolicy
@@ -38,11 +37,12 @@ def get_ledger_paths(config: TrainerConfig) -> tuple[Path, ...]:
 
     The copy is beside the key, or beside the state directory if the key's directory is read-only.
     """
-    key_path, member_id = config.credentials.private_key, Signer(config.credentials).identity.member_id
+    key_path = config.credentials.private_key
+    copy_name = f"{key_path.stem}.{LEDGER_FILE_NAME}"
     return (
         config.state_directory / LEDGER_FILE_NAME,
-        key_path.with_name(f"{key_path.stem}.{LEDGER_FILE_NAME}"),
-        config.state_directory.absolute().parent / f"{member_id.replace('/', '@')}.{LEDGER_FILE_NAME}",
+        key_path.with_name(copy_name),
+        config.state_directory.absolute().parent / f"{key_path.parent.resolve().name}@{copy_name}",
     )
 
 
