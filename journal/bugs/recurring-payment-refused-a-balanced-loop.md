@@ -13,3 +13,6 @@
 **Open.** A balanced loop with ten different recurring legitimate records still needs `augment_batch`.
 
 **Test.** `test_few_recurring_legitimate_records_do_not_make_their_class_rare`.
+
+**Same mistake.** A tester of the clients (a model) noticed by reading that two equally large classes can differ twofold by chance while few records have repeated, after which the refusal lasts. The excess must now also be
+four standard deviations. `test_chance_repeats_of_two_equally_large_classes_are_accepted` shows it.

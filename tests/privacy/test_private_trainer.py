@@ -234,6 +234,13 @@ def create_remote_copy(cluster, tmp_path):
     return RecordedTrainer(cluster, privacy=POLICY, state_directory=tmp_path / "copy", credentials=copied)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy learns of the other only from its update")
+def test_copy_on_another_machine_does_not_claim_the_same_time(cluster, clock, tmp_path):
+    with RecordedTrainer(cluster, privacy=POLICY) as original, create_remote_copy(cluster, tmp_path) as copy:
+        clock.now += 10
+        assert None in (original.claim_budget(), copy.claim_budget())
+
+
 @pytest.mark.parametrize("is_policy_late", [False, True])
 def test_second_trainer_with_the_same_key_file_is_refused(cluster, clock, tmp_path, is_policy_late):
     fields = {} if is_policy_late else {"privacy": POLICY}

@@ -473,11 +473,16 @@ def test_one_hot_linear_layer_without_labels_has_only_the_frequent_columns(is_an
     assert caplog.text.count("augment_batch") == (not is_announced)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a compiled graph hides the layer's inputs")
 def test_compiled_one_hot_linear_layer_is_guarded():
     torch.compiler.reset()
     compiled = torch.compile(model := OneHotNetwork("plain"), backend="aot_eager", fullgraph=True)
     assert list_released_columns(model, create_loss(compiled)) == SUPPORTED_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the layer's own calls are observed")
+def test_one_hot_linear_layer_of_a_copy_is_guarded():
+    model = OneHotNetwork("plain")
+    assert list_released_columns(model, create_loss(copy.deepcopy(model)), is_announced=True) == SUPPORTED_ROWS
 
 
 @pytest.mark.parametrize("has_flags", [False, True])
@@ -688,6 +693,23 @@ def test_few_recurring_legitimate_records_do_not_make_their_class_rare(repeated_
     balance.add_batch(np.ones(10), np.arange(200, 210), False)
     with pytest.raises(UnknownLabelsError, match="repeats the records of label 0"):
         balance.check_classes()
+
+
+@pytest.mark.xfail(strict=True, raises=UnknownLabelsError, reason="they look like an oversampled class")
+def test_many_recurring_legitimate_records_do_not_make_their_class_rare():
+    balance, hashes = ClassBalance(), np.arange(20_000)
+    hashes[:200] %= 10
+    balance.add_batch(np.repeat([1.0, -1.0], 10_000), hashes, False)
+    balance.check_classes()
+
+
+def test_chance_repeats_of_two_equally_large_classes_are_accepted():
+    for seed in range(50):
+        balance, rng = ClassBalance(), np.random.default_rng(seed)
+        for _ in range(20):
+            hashes = np.concatenate([rng.integers(50_000, size=128), rng.integers(50_000, 100_000, 128)])
+            balance.add_batch(np.repeat([1.0, -1.0], 128), hashes, False)
+            balance.check_classes()
 
 
 class ScaledAutoencoder(torch.nn.Module):

@@ -200,6 +200,18 @@ def test_only_a_starving_store_gets_an_update_before_the_previous_result(cluster
         assert trainer.wait_for_signal(120)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only should_submit() waits for the result")
+def test_loop_that_counts_its_steps_sends_no_update_before_the_previous_result(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        cluster.is_link_down = True
+        trainer.flat += 1
+        trainer.submit()
+        poll_until(lambda: not trainer.has_pending_update)
+        trainer.flat += 1
+        assert trainer.submit() is None
+
+
 def test_work_is_sent_to_a_starving_store_only_by_a_call(cluster):
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()

@@ -22,11 +22,13 @@ from torch.nn.modules.module import register_module_forward_hook
 from torch.utils._pytree import TreeSpec, register_pytree_node, tree_flatten, tree_leaves, tree_map
 from torch.utils.hooks import RemovableHandle
 
+from volary.trainer.torch_eager import call_uncompiled
 from volary.trainer.torch_hashes import CoarseHasher, hash_records
-from volary.trainer.torch_modules import remove_wrappers
+from volary.trainer.torch_modules import remove_wrappers, use_evaluation_mode
 
 _COMPILER_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
 _PREFETCHED_BATCH_COUNT = 8
+_MAX_REPEATED_CALL_COUNT = 64
 _KEYWORD_HOOKS = getattr(torch.nn.modules.module, "_global_forward_hooks_with_kwargs", None)
 """Before PyTorch 2.6, a global hook receives no keywords. A handle leaves its entry here, which counts as a hook."""
 
@@ -219,11 +221,13 @@ _observers: dict[int, BatchObserver] = {}
 """By the `id` of a watched tensor."""
 _input_callbacks: dict[int, Callable[[torch.Tensor], None]] = {}
 """By the `id` of a `Linear` layer."""
+_repeated_call_counts = weakref.WeakKeyDictionary[torch.nn.Module, int]()
 _handles: list[RemovableHandle] = []
 
 
 def watch_inputs(layer: torch.nn.Linear, callback: Callable[[torch.Tensor], None]) -> None:
     _input_callbacks[id(layer)] = callback
+    _repeated_call_counts.clear()
     _update_hook()
 
 
@@ -281,6 +285,8 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
     *keywords, output = keywords_and_output
     if (callback := _input_callbacks.get(id(module))) and arguments and output.requires_grad:
         callback(arguments[0])
+    elif _input_callbacks and "_orig_mod" in module._modules and torch.is_grad_enabled():
+        _repeat_compiled_call(module, arguments, keywords[0] if keywords else {})
     if (
         _observers
         and (heads := list_scores(output))
@@ -288,6 +294,19 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
         and not observer.is_paused
     ):
         observer.observe_call(module, arguments, keywords[0] if keywords else {}, heads)
+
+
+def _repeat_compiled_call(wrapper: torch.nn.Module, arguments: Any, keywords: Any) -> None:
+    """The graph hides the inputs of its layers, so the first calls run again without the compiler, while needed."""
+    if _repeated_call_counts.setdefault(wrapper, 0) >= _MAX_REPEATED_CALL_COUNT:
+        return
+    module = remove_wrappers(wrapper)
+    is_needed = any(id(layer) in _input_callbacks for layer in module.modules()) and not _needs_other_ranks(module)
+    if is_needed:
+        _repeated_call_counts[wrapper] += 1
+        # The module's code may raise anything in evaluation mode.
+        with contextlib.suppress(Exception), use_evaluation_mode(module), torch.random.fork_rng([]):
+            call_uncompiled(functools.partial(module, *arguments, **keywords))
 
 
 def is_eager() -> bool:

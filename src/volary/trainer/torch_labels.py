@@ -4,6 +4,7 @@ Invariant: a label is announced, or follows from gradients that are verified to 
 labels. Class 1 counts as fraud unless it is clearly the more common class.
 """
 
+import math
 from collections import Counter
 
 import numpy as np
@@ -19,6 +20,8 @@ _MAX_RARE_SHARE, _MAX_FRAUD_SHARE = 0.4, 2 / 3
 """Of the draws and of the distinct records. A loop may have balanced the classes by sampling."""
 _MIN_REPEATED_RECORD_COUNT = 10
 """Of distinct records. Sampling repeats many, and a recurring payment only one."""
+_MIN_REPEAT_DEVIATIONS = 4
+"""Of the excess of repeats in class 0. A few more than in class 1 are chance."""
 _MIN_EQUAL_DRAW_COUNT = 3
 """On average. A loop that adds noise to half of the draws has under 2."""
 _MIN_RECORD_COUNT, _MAX_HASH_COUNT = 32, 2**17
@@ -111,6 +114,8 @@ class ClassBalance:
             raise UnknownLabelsError(f"{share:.0%} of the records have the label 1, which may therefore not be fraud")
         repeats = [count - len(hashes) for count, hashes in zip(self._hashed_counts, self._hashes, strict=True)]
         is_class_zero_rare = repeats[0] * self._hashed_counts[1] > 2 * repeats[1] * self._hashed_counts[0]
+        expected_repeats = repeats[1] * self._hashed_counts[0] / max(1, self._hashed_counts[1])
+        is_class_zero_rare &= repeats[0] - expected_repeats > _MIN_REPEAT_DEVIATIONS * math.sqrt(sum(repeats))
         repeated_record_count = sum(count > 1 for count in self._hashes[0].values())
         if is_class_zero_rare and repeated_record_count >= _MIN_REPEATED_RECORD_COUNT and not self._is_announced:
             raise UnknownLabelsError("the loop repeats the records of label 0 more, so label 1 may not be fraud")
