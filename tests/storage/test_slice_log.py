@@ -155,3 +155,17 @@ def test_an_altered_bundle_does_not_verify(changes):
     assert verify_pieces(SLICED_LAYOUT, BUNDLE) == UPDATE_ID
     with pytest.raises(IntegrityError):
         verify_pieces(SLICED_LAYOUT, replace(BUNDLE, **changes))
+
+
+async def test_a_release_during_a_repeated_write_does_not_delete_the_new_record(tmp_path):
+    log = await create_log(tmp_path, 0b1111)
+    run_write, cursor = log.disk.run_write, log.cursor
+
+    async def write_and_release(write):
+        await run_write(write)
+        for replica_id in REPLICAS:
+            await log.release_updates([(UPDATE_ID, cursor)], replica_id, REPLICAS)
+
+    log.disk.run_write = write_and_release
+    await log.store_bundles([(UPDATE_ID, BUNDLE)])
+    assert await log.read_bundles([(UPDATE_ID, 0b1111)]) == [BUNDLE]

@@ -18,5 +18,6 @@ class NoStorageNodes(StorageNodes):
             select_nodes=lambda *_: frozenset(),
             select_incomplete_nodes=frozenset,
             is_overdue=lambda _: False,
+            recall_updates=lambda _: None,
             refresh=_refresh_no_nodes,
         )

@@ -145,6 +145,8 @@ class SliceLog:
             stagger_seconds=_WRITE_INTERVAL,
             staggers_if_idle=True,
         )
+        self._writing_ids: set[str] = set()
+        """Their new records may be in the index, and not yet in their entries."""
         self._unreadable_ids: set[str] = set()
         """The updates whose entry has `unreadable_masks`."""
         self._has_unidentified_records = False
@@ -231,6 +233,8 @@ class SliceLog:
         """Each release has the cursor that `replica_id` had reached. A later write cancels it."""
         locations: dict[str, Location] = {}
         for update_id, cursor in releases:
+            if update_id in self._writing_ids:
+                continue
             if (entry := self._entries.get(update_id)) is not None and entry.cursor <= cursor:
                 entry.releaser_ids.add(replica_id)
                 if 2 * len(entry.releaser_ids.intersection(replica_ids)) > len(replica_ids):
@@ -321,10 +325,13 @@ class SliceLog:
         try:
             if self.disk.is_full:
                 return [False] * len(bundles)
+            self._writing_ids = {update_id for update_id, _ in bundles}
             await self.disk.run_write(functools.partial(self._records.append_envelopes, records))
         except OSError as error:
             logger.warning("cannot write slices", extra={"error": str(error)})
             return [False] * len(bundles)
+        finally:
+            self._writing_ids = set()
         for update_id, mask in masks:
             self._update_entry(update_id, mask)
         return [True] * len(bundles)

@@ -66,7 +66,7 @@ class PayloadCollector:
         suspect_ids, self._unreferenced_ids = unreferenced_ids & self._unreferenced_ids, unreferenced_ids
         dead_records = {name: locations[name] for name in suspect_ids if await self._is_dead(name)}
         await asyncio.to_thread(payloads.delete_records, dead_records)
-        if self._blobs.directory.is_full() and self._is_store_full():
+        if self._is_store_full() and self._blobs.directory.is_full():
             await self._evict_oldest_versions()
 
     async def _evict_oldest_versions(self) -> None:
