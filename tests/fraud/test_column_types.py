@@ -203,11 +203,31 @@ def test_format_that_the_error_names_reads_every_other_column(tmp_path, value):
 
 @pytest.mark.parametrize(
     ("value", "timestamp_format"),
-    [("45352.9375", "unix"), (2403012230, "unix"), (1803151230_000, "unix_s"), (1803151230_000_000, "unix_ms")],
+    [
+        *[("45352.9375", "unix"), (2403012230, "unix"), (1803151230_000, "unix_s"), (1803151230_000_000, "unix_ms")],
+        *[(1803151230, "unix_ms"), (1803151230_000, "unix_us"), (1803151230_000_000, "unix_ns")],
+    ],
 )
 def test_number_outside_the_range_of_the_stated_format_is_refused(tmp_path, value, timestamp_format):
     with pytest.raises(InputError, match=r"row 1: .*`timestamp_format`"):
         read_column(tmp_path, TIMESTAMP, [value], ReadOptions(timestamp_format=timestamp_format))
+
+
+def test_unix_seconds_among_milliseconds_are_refused(tmp_path):
+    with pytest.raises(InputError, match="row 3: the time is in January 1970"):
+        read_column(tmp_path, TIMESTAMP, [1803151230_000, 0, 1803151230], ReadOptions(timestamp_format="unix_ms"))
+
+
+@pytest.mark.parametrize(
+    ("timestamp_format", "minutes", "units_per_minute"),
+    [("unix_ms", range(0, 60 * 24 * 30, 100), 60_000), ("unix_us", [30], 60 * 10**6), ("unix_ns", [30], 60 * 10**9)],
+)
+def test_offsets_and_times_of_day_are_no_unix_times_in_a_wrong_unit(
+    tmp_path, timestamp_format, minutes, units_per_minute
+):
+    values, options = [units_per_minute * minute for minute in minutes], ReadOptions(timestamp_format=timestamp_format)
+    expected = read_column(tmp_path, TIMESTAMP, np.array(minutes, "datetime64[m]").astype("datetime64[s]"))
+    np.testing.assert_array_equal(read_column(tmp_path, TIMESTAMP, values, options), expected)
 
 
 def test_scorer_reads_unix_seconds_that_resemble_a_date(tmp_path):

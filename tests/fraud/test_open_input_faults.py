@@ -5,7 +5,6 @@ import pytest
 from tests.fraud.test_column_types import TIMESTAMP
 from tests.fraud.test_range_check import draw_values, is_refused
 from tests.fraud.test_ten_digit_dates import DATE_LIKE_SECOND, write_file
-from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import read_dataset, stream_dataset
 from volary.protocol.errors import InputError
@@ -14,13 +13,6 @@ from volary.protocol.errors import InputError
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="banks' levels can differ by that factor")
 def test_amounts_that_are_ten_times_too_large_are_refused():
     assert is_refused(draw_values(seed=0), 10 * draw_values())
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they are also milliseconds of January 1970")
-def test_unix_seconds_are_refused_as_milliseconds(tmp_path):
-    write_file(tmp_path / "a.csv", list(range(1_700_000_000, 1_700_000_200)))
-    with pytest.raises(InputError):
-        read_dataset(tmp_path, TIMESTAMP, ReadOptions(timestamp_format="unix_ms"))
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="the only distinct value also reads as a date")

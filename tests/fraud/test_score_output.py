@@ -287,6 +287,17 @@ def test_trailer_without_a_sum_or_a_usual_word_gets_no_score(tmp_path):
     assert count_records(tmp_path, ["id,merchant,amount", "t1,a,10", "t2,b,20.5", "99,20270108,2"]) == 2
 
 
+@pytest.mark.parametrize("block_length", [1, 1000])
+@pytest.mark.parametrize("trailer", ["T,000020,,,,", "99,20270108,21,,,", ",,,Anzahl,22,"])
+def test_mostly_empty_last_row_with_the_row_count_is_refused(tmp_path, monkeypatch, trailer, block_length):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
+    lines = ["id,merchant,amount,country,channel,note", *(f"{index},a,1.5,DE,web," for index in range(1, 21))]
+    with pytest.raises(InputError, match="row 22 may be a total or a trailer"):
+        count_records(tmp_path, [*lines, trailer])
+    for record in ("21,a,20,DE,,", "t21,a,7,,,"):
+        assert count_records(tmp_path, [*lines, record]) == 21
+
+
 def test_sum_of_many_records_is_no_record_whatever_its_other_fields(tmp_path):
     with pytest.raises(InputError, match="row 22 may be a total"):
         count_records(tmp_path, ["id,merchant,amount", *["t,a,1.5"] * 20, "20,all,30"])

@@ -91,7 +91,7 @@ def test_converted_file_keeps_its_holdout(tmp_path, time_column, options):
         (r'{0};{1};"a\\{0}";0', {}, {"escape_character": "\\"}),
         ("{0};{1};2.10;0", {"decimal_categories": "text"}, {"decimal_categories": "number"}),
         ("{0};{1};a;0", {}, {"timestamp_format": "%y%m%d%H%M"}),
-        ("{0};{1};a;0", {}, {"timestamp_format": "unix_ms"}),
+        ("{0};{1};a;0", {}, {"timestamp_format": "unix_us"}),
         ("{0};{1};a;0", {}, {"holdout_fraction": 0.3}),
         ("{0};{1};a;0", {"holdout_fraction": 0}, {}),
         ("{0};{1};a;0", {"label_maturity_days": 0}, {"time_column": "time", "label_maturity_days": 0.1}),

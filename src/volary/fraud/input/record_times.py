@@ -24,6 +24,7 @@ from volary.fraud.input.timestamps import (
     UNIX_DETECTION_FORMAT,
     UNIX_FORMATS,
     compute_group_minutes,
+    convert_unix_numbers,
     detect_unix_minutes,
     parse_datetime,
     rewrite_texts,
@@ -130,7 +131,7 @@ class TimeConverter:
 
     def _apply_format(self, values: pa.Array, timestamp_format: str) -> Minutes:
         if timestamp_format in UNIX_FORMATS:
-            return convert_numbers(values, ".") / (60 * UNIX_FORMATS[timestamp_format])
+            return convert_unix_numbers(values, UNIX_FORMATS[timestamp_format]) / (60 * UNIX_FORMATS[timestamp_format])
         if timestamp_format == SPREADSHEET_FORMAT:
             days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
             return np.asarray(np.rint((days - _SPREADSHEET_EPOCH_DAY) * MINUTES_PER_DAY * 60) / 60)

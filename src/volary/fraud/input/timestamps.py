@@ -55,6 +55,7 @@ _INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-0
 _WRONG_UNIT = (
     "the time is after the year 9999 in the unit of `timestamp_format`; set it to unix, which detects the unit"
 )
+_COARSER_UNIT = "the time is in January 1970 in the unit of `timestamp_format`; set it to unix, which detects the unit"
 
 
 def check_timestamp_format(timestamp_format: str) -> None:
@@ -102,6 +103,16 @@ def _convert_minutes(minutes: Any) -> Any:
 
 def _convert_unix_times(numbers: Any, units_per_second: int) -> Any:
     return _convert_minutes(numbers // (60 * units_per_second))
+
+
+def convert_unix_numbers(values: pa.Array, units_per_second: int) -> NDArray[np.float64]:
+    """Raise CellError if they have another unit. Small numbers may be times of day, or offsets from a start."""
+    seconds = (numbers := convert_numbers(values, ".")) / units_per_second
+    reject_cells(seconds > _MAX_UNIX_SECONDS, _WRONG_UNIT)
+    is_early = (seconds >= 60 * MINUTES_PER_DAY) & (seconds < _UNAMBIGUOUS_UNIX_SECONDS[0])
+    if is_early.any() and not np.isnan(detect_unix_minutes(numbers[is_early])).any():
+        reject_cells(is_early, _COARSER_UNIT)
+    return numbers
 
 
 def detect_unix_minutes(numbers: Any) -> Any:
@@ -185,9 +196,8 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
         if timestamp_format in UNIX_FORMATS:
             if is_text(values.type):
                 reject_cells(match_pattern(values.cast(pa.string()), _ROUNDED_NUMBER_PATTERN), _ROUNDED_NUMBER)
-            numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
-            reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
-            return np.asarray(_convert_unix_times(numbers, units_per_second))
+            units_per_second = UNIX_FORMATS[timestamp_format]
+            return np.asarray(_convert_unix_times(convert_unix_numbers(values, units_per_second), units_per_second))
         if timestamp_format == SPREADSHEET_FORMAT:
             days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
             reject_cells(days > _MAX_SPREADSHEET_DAYS, _WRONG_UNIT)

@@ -13,6 +13,9 @@ _TOTAL_PATTERN = re.compile(r"(grand )?(total[es]?|totaal|sum|summe|gesamt(summe
 _TRAILER_PATTERN = re.compile(
     r"(trlr?|trailer|footer|eof|end of (file|report)|(record|row)[ _]?count|total (records|rows)) ?:?", re.IGNORECASE
 )
+_MIN_COUNTED_ROW_COUNT = 10
+_MAX_TRAILER_VALUE_COUNT = 3
+"""A record type, the row count and a date."""
 _MIN_TERM_COUNT = 2
 _COINCIDENCE_TERM_COUNT = 10
 """A value can equal the sum of fewer terms by chance, as 30 does below 10 and 20."""
@@ -29,14 +32,24 @@ class SummaryDetector:
     """A row is a total only if arithmetic proves it: it holds a word such as Total, and a long sum or only sums.
 
     Any other row with a sum, or with such a word and an empty field, is ambiguous. Total is also a merchant.
+    So is a mostly empty row with the number of rows.
     """
 
     def __init__(self, column_count: int) -> None:
         self._sums = np.zeros(column_count)
         self._term_counts = np.zeros(column_count, np.int64)
+        self._row_count = 0
 
-    def add_batch(self, columns: Sequence[NDArray[Any]], last_fields: Sequence[str]) -> RowKind:
+    def _has_row_count(self, last_fields: Sequence[str]) -> bool:
+        """The count may include the header and the trailer."""
+        texts, counts = list(filter(None, last_fields)), [str(self._row_count + offset) for offset in (-1, 0, 1)]
+        is_sparse = len(texts) <= min(_MAX_TRAILER_VALUE_COUNT, len(last_fields) / 2)
+        has_count = any(text.lstrip("0") in counts for text in texts)
+        return is_sparse and has_count and self._row_count > _MIN_COUNTED_ROW_COUNT
+
+    def add_batch(self, columns: Sequence[NDArray[Any]], row_count: int, last_fields: Sequence[str]) -> RowKind:
         """Classify the last row of a batch, given its numeric `columns`."""
+        self._row_count += row_count
         sum_count = term_count = 0
         for index, values in enumerate(columns):
             terms = np.nan_to_num(values)
@@ -53,7 +66,7 @@ class SummaryDetector:
         has_word = has_total_word(texts)
         if has_sum and has_word and (len(texts) == 1 + sum_count or term_count >= _COINCIDENCE_TERM_COUNT):
             return "total"
-        if texts and _TRAILER_PATTERN.fullmatch(texts[0]):
+        if (texts and _TRAILER_PATTERN.fullmatch(texts[0])) or self._has_row_count(last_fields):
             return "ambiguous"
         if has_sum and (has_word or (has_empty_field and len(texts) <= 1 + sum_count)):
             return "ambiguous"
