@@ -171,12 +171,28 @@ def test_short_history_that_lacks_recent_frauds_needs_its_maturity_period(tmp_pa
     assert load_records(tmp_path, label_maturity_days=30).holdout.labels.mean() == pytest.approx(0.1, abs=0.03)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a deficit under half can be a real fall of the fraud rate"
-)
 def test_short_history_in_which_a_third_of_the_frauds_is_reported_late_has_pending_labels(tmp_path):
     write_days(tmp_path, range(150), is_fraud=lambda indices: report_late(30, 150)(indices) | (indices % 30 % 20 == 0))
     assert load_records(tmp_path).state.maturity_days == 120
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a deficit is often a fall of the fraud rate")
+def test_short_history_in_which_a_fifth_of_the_frauds_is_reported_late_has_pending_labels(tmp_path):
+    write_days(
+        tmp_path,
+        range(150),
+        is_fraud=lambda indices: report_late(30, 150)(indices) | (indices % 50 % 10 == 0) & (indices % 50 > 0),
+    )
+    assert load_records(tmp_path).state.maturity_days == 120
+
+
+@pytest.mark.parametrize("quiet_days", [range(93, 100), range(70, 93)])
+def test_short_history_with_a_third_fewer_frauds_for_a_while_has_final_labels(tmp_path, quiet_days):
+    def create_labels(indices):
+        return (indices % 10 == 0) & ~(np.isin(indices // 100, quiet_days) & (indices % 30 == 0))
+
+    write_days(tmp_path, range(100), is_fraud=create_labels)
+    assert load_records(tmp_path).state.maturity_days == 0
 
 
 def test_complete_history_that_grows_keeps_its_holdout(tmp_path):

@@ -234,7 +234,7 @@ def _plan_maturity(
     # The history's length counts once. Otherwise its growth would move the window back into trained records, and a
     # directory that is being rewritten would make pending labels final.
     if (is_waived := _find_stored_waiver(previous)) is None:
-        is_waived = timeline.has_short_history() and not timeline.has_fraud_deficit()
+        is_waived = timeline.has_short_history() and not timeline.may_have_pending_labels()
         # An unknown trainer may have waived the period. It has reserved the newest records, whatever it decided.
         is_waived = is_waived or (not is_trainer_split and timeline.has_usual_fraud_rate())
         had_deficit = False

@@ -44,6 +44,7 @@ _TAIL_DAYS = (7, 30)
 """Whole weeks, or nearly, since the fraud rate depends on the hour and the weekday."""
 _MIN_DEFICIT_DEVIATIONS = 3.5
 _PENDING_DEFICIT_SHARE = 0.5
+_LASTING_DEFICIT_SHARE = 0.25
 _NEGLIGIBLE_DEFICIT_SHARE = 0.1
 _MIN_RECOVERED_SHARE = 0.8
 _BIN_COUNT = 100
@@ -96,6 +97,11 @@ class Timeline:
             expected - actual > max(min_share * expected, _MIN_DEFICIT_DEVIATIONS * math.sqrt(expected))
             for expected, actual in self._count_tail_frauds()
         )
+
+    def may_have_pending_labels(self) -> bool:
+        """Return whether the last days have a large deficit of frauds, or each of _TAIL_DAYS a smaller one."""
+        is_lasting = all(actual < (1 - _LASTING_DEFICIT_SHARE) * count for count, actual in self._count_tail_frauds())
+        return self.has_fraud_deficit(_LASTING_DEFICIT_SHARE if is_lasting else _PENDING_DEFICIT_SHARE)
 
     def has_usual_fraud_rate(self) -> bool:
         """Return whether the last days have enough frauds to show a deficit, and show none."""
