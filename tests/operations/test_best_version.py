@@ -1,3 +1,4 @@
+import contextlib
 import json
 from datetime import UTC, datetime
 
@@ -40,6 +41,29 @@ def test_best_version_from_before_a_privacy_policy_is_refused(cluster, run_volar
     for command in ("export observer.toml best.safetensors --best", "rollback admin.toml --best"):
         with pytest.raises(VolaryError, match="privacy policy, and version 1 was the best before it"):
             run_volary(command)
+
+
+@pytest.mark.parametrize("remedy", ["rollback admin.toml --best", "reset-evaluation admin.toml"])
+def test_privacy_policy_starts_only_without_an_alarm(cluster, run_volary, remedy):
+    for auprc in (0.63, 0.29, 0.29, 0.29):
+        cluster.call(evaluate_next_version(cluster, auprc))
+    with pytest.raises(InputError, match="a regression alarm is active"):
+        run_volary("consortium require-privacy admin.toml")
+    assert not cluster.replicas[0].ledger.view.roster.privacy
+    run_volary(remedy)
+    assert "Differential privacy is required" in run_volary("consortium require-privacy admin.toml")
+    assert not cluster.replicas[0].ledger.view.evaluation.get_status().active_alarms
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command checks the alarms, not the store")
+def test_no_alarm_is_active_under_a_privacy_policy(cluster):
+    for auprc in (0.63, 0.29, 0.29, 0.29):
+        cluster.call(evaluate_next_version(cluster, auprc))
+    policy = PrivacyPolicy(start_time=datetime.now(UTC))
+    with contextlib.suppress(VolaryError):
+        cluster.call(change_roster(cluster, lambda roster: replace(roster, privacy=policy)))
+    view = cluster.call(cluster.replicas[0].ledger.refresh())
+    assert not (view.roster.privacy and view.evaluation.get_status().active_alarms)
 
 
 def test_status_shows_no_auprc_from_few_frauds(cluster, run_volary):

@@ -292,12 +292,18 @@ def require_privacy(
     """Make every trainer use differential privacy from now on. Later, only epsilon and delta can be lowered."""
     options = {"epsilon": epsilon, "delta": delta, "start_time": start_time, "lifetime_hours": lifetime_hours}
     options |= {"partition_days": partition_days, "label_delay_days": label_delay_days}
+    state = run_with_client(load_admin_config(config), timeout, lambda client: client.get_state())
 
     def set_policy(roster: Roster, _: str) -> Roster:
         if not (roster.requires_certificates or roster.privacy):
             raise InputError(
                 "this store still accepts the updates of release 0.7.0, whose trainers ignore a privacy policy: upgrade"
                 " all members, and run `volary consortium require-certificates` first"
+            )
+        if not roster.privacy and (alarms := state.evaluation.active_alarms):
+            raise InputError(
+                f"a {alarms[0].kind} alarm is active, and no report could end it under a privacy policy: first run"
+                " `volary rollback --best`, or `volary reset-evaluation` if the alarm is false"
             )
         now = datetime.datetime.now(datetime.UTC)
         fields = msgspec.structs.asdict(roster.privacy or PrivacyPolicy(start_time=now))
