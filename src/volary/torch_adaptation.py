@@ -23,6 +23,7 @@ from volary.evaluation.holdout import BATCH_ROW_COUNT, convert_to_scores
 from volary.files import write_output_file
 from volary.fraud.adaptation.adaptation import select_fine_tuned
 from volary.fraud.adaptation.boosting import train_trees
+from volary.fraud.adaptation.label_check import check_label_alignment
 from volary.fraud.adaptation.records import MAX_TRAINING_COUNTS, MAX_VALIDATION_COUNTS, BankRecords
 from volary.fraud.input.dataset import NO_PATTERN, Dataset
 from volary.fraud.input.holdout import HoldoutSplit
@@ -121,10 +122,15 @@ def adapt_model(
     def score_validation(network: torch.nn.Module) -> FloatArray:
         return _compute_scores(network, held_out.features, score)
 
+    def score_rows(_: Dataset, rows: NDArray[np.intp]) -> FloatArray:
+        parts = [_compute_scores(shared, sample.features, score) for sample in (trained, held_out)]
+        return np.concatenate(parts)[rows]
+
     run_stage = _start_fine_tuning(shared, trained, score, learning_rate, rng)
     fine_tuned, trees = select_fine_tuned(shared, run_stage, score_validation, records), train_trees(records, rng)
     scores = [score_validation(shared), score_validation(fine_tuned), records.score_validation(trees.compute_scores)]
     blend = fit_blend(scores, records.validation.labels, weight)
+    check_label_alignment(records, score_rows)
     groups = {
         "shared": version,
         "shared_private": _read_private_tensors(shared),

@@ -64,6 +64,18 @@ def test_new_best_versions_are_neither_written_nor_kept_in_memory(bank):
         assert not item.values.read_ranges(np.zeros(1, np.intp), np.empty(LAYOUT.size, np.float32))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no history can rebuild them after a restart")
+def test_new_best_versions_are_not_written_without_a_history(tmp_path):
+    bank, paths = Bank(tmp_path / "bank", 0), set()
+    for version in range(400, 420):
+        bank.score_version(version, GOOD)
+        bank.reporter._receipt = EvaluationReceipt(version, (), 0, None, version)
+        bank.reporter.save_references(LAYOUT)
+        bank.reporter.save_best_version()
+        paths |= {path for path in bank.directory.rglob("*") if path.is_file() and path.stat().st_size}
+    assert len(paths) < 10
+
+
 def test_reference_stays_in_the_history_and_outlasts_a_restart(bank, monkeypatch):
     monkeypatch.setattr(model_history, "VERSIONS_PER_SEGMENT", 4)
     bank.apply_version(399, RUINED)

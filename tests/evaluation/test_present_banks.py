@@ -102,6 +102,15 @@ def test_harm_to_f_trainers_does_not_stop_the_best_version():
     assert (status.best.version, status.alarms) == (20, ())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="f + 1 harmed trainers send the same reports")
+def test_f_false_reports_and_one_honest_fall_raise_no_alarm():
+    consortium = Consortium([400] * 7)
+    for step in range(20):
+        false_auprc = 1.0 if step < 2 else 0.0
+        status = consortium.evaluate_versions([false_auprc, 0.6 - 0.02 * step, *[0.6 + 0.01 * step] * 5])
+    assert not status.alarms
+
+
 def test_lucky_peak_of_a_tiny_holdout_does_not_complete_f_false_reports():
     consortium = Consortium([400, 3] + [400] * 5)
     for step, lucky_auprc in enumerate([0.2, 1.0, 0.6, 0.2, 0.2, 0.2, 0.2]):

@@ -20,12 +20,13 @@ from typer.testing import CliRunner
 from tests.fraud.test_scoring import run_command
 from volary import InputError, Scorer
 from volary.cli.main import create_app
-from volary.fraud.adaptation.adaptation import adapt_file
+from volary.fraud.adaptation.adaptation import adapt_file, measure_model
 from volary.fraud.adaptation.boosting import convert_booster
 from volary.fraud.adaptation.records import BankRecords, sample_records
-from volary.fraud.input.dataset import encode_columns
+from volary.fraud.input.dataset import concatenate_datasets, encode_columns
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.standardization import add_statistics
+from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.trees import TREE_DEPTH, encode_tree_features
@@ -130,6 +131,28 @@ def test_calibration_restores_the_fraud_rate_of_a_sample(legitimate_weight):
     assert weights @ calibration.compute_probabilities(scores) == pytest.approx(rows.labels.sum(), rel=0.05)
 
 
+@pytest.mark.parametrize("max_fraud_count", [200, 20_000])
+def test_figures_of_a_sampled_holdout_equal_those_of_all_its_records(directory, tmp_path, monkeypatch, max_fraud_count):
+    """One legitimate record in 40 is in the uniform sample."""
+    monkeypatch.setattr("volary.fraud.adaptation.records.MAX_VALIDATION_COUNTS", (1000, max_fraud_count))
+    monkeypatch.setattr("volary.fraud.adaptation.records.MAX_TRAINING_COUNTS", (10_000, 1000))
+    path = write_records(tmp_path / "large.parquet", 1, ["common", "own"], 80_000, 0.006)
+    config, rng = DataConfig(path=path, holdout_fraction=0.5), np.random.default_rng(0)
+    records = sample_records(config, SCHEMA, rng)
+    adaptation, holdout = adapt_file(directory / "shared", records, rng, is_calibrated=True), read_dataset(path, SCHEMA)
+    holdout = holdout.select_rows(records.split.is_held_out(holdout))
+    frauds = records.validation.select_rows(records.validation.labels)
+    rows = concatenate_datasets([frauds, holdout.select_rows(~holdout.labels)])
+    weight = min(1.0, max_fraud_count / holdout.labels.sum())
+    expected = measure_model(adaptation.model, BankRecords(rows, rows, weight, records.split, False))
+    assert adaptation.auprcs == pytest.approx(expected, abs=0.002)
+    assert len(adaptation.records.validation) < len(holdout) / 2
+    (tmp_path / "adapted").write_bytes(adaptation.encode_file())
+    scorer = Scorer(tmp_path / "adapted")
+    probabilities = scorer.calibration.compute_probabilities(scorer.score_dataset(holdout))
+    assert probabilities.sum() == pytest.approx(holdout.labels.sum(), rel=0.1)
+
+
 def test_sigterm_deletes_the_temporary_copy_of_the_records(directory, tmp_path):
     data_path = write_records(tmp_path / "bank.parquet", 1, ["own"], 200_000)
     (temporary := tmp_path / "temporary").mkdir()
@@ -200,7 +223,6 @@ def test_few_frauds_of_an_unknown_pattern_are_not_taken_for_misaligned_labels(di
     assert json.loads(run_command("evaluate", tmp_path / "adapted", later_path, "--json"))["auprc"] > 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
 @pytest.mark.parametrize("options", HOLDOUT_OPTIONS)
 def test_misaligned_labels_of_few_frauds_are_refused(directory, tmp_path, options):
     for seed in range(16):

@@ -10,6 +10,7 @@ import pytest
 from tests.fraud.test_scoring import run_command
 from volary import InputError, Scorer
 from volary.configuration import load_config
+from volary.fraud.adaptation.boosting import train_trees
 from volary.fraud.adaptation.records import sample_records
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.holdout import compute_fingerprints
@@ -192,3 +193,17 @@ def test_commands_claim_nothing_about_an_unknown_trainer(tmp_path, caplog):
     with pytest.raises(InputError, match="privacy policy"):
         run_command(*arguments, "--trainer", bank.config_path)
     assert "they train too" in run_command("calibrate", model_path, bank.config_path, tmp_path / "calibrated")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no present record shows that a pattern will end")
+def test_figure_holds_for_later_records_after_a_brief_pattern(tmp_path):
+    bank, rng = Bank(tmp_path, 1), np.random.default_rng(0)
+    for day in range(60):
+        columns = generate_columns(1, day)
+        columns["v0"] -= 6 * columns["is_fraud"] * (day >= 46)
+        pq.write_table(pa.table(columns), bank.config.data.path / f"{day}.parquet")
+    bank.refresh_records()
+    trees = train_trees(records := bank.sample_records(), rng)
+    later = encode_columns(SCHEMA, generate_columns(1, 60, 10_000))
+    expected = compute_average_precision(later.labels, trees.compute_scores(later))
+    assert records.measure_auprc(records.score_validation(trees.compute_scores)) < expected + 0.1

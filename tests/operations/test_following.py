@@ -174,14 +174,13 @@ def test_newer_version_wins_a_tie_and_no_more(cluster, follow_once, monkeypatch)
         assert follow_once(options) == expected, losses
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/adaptation.md")
 def test_losses_of_the_shared_version_do_not_accumulate(cluster, follow_once, monkeypatch):
     outcomes = [follow_once()]
-    lower_auprcs(monkeypatch, shared=0.05)
-    for _ in range(2):
+    for loss in (0.05, 0.05, -0.045, 0.05):
+        lower_auprcs(monkeypatch, shared=loss)
         cluster.call(cluster.commit_versions(1))
         outcomes.append(follow_once())
-    assert outcomes == ["promoted", "promoted", "not_better"]
+    assert outcomes == ["promoted", "promoted", "not_better", "promoted", "promoted"]
 
 
 def test_older_version_must_gain_more_than_chance(follow_once, monkeypatch):

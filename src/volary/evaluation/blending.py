@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray
-from volary.evaluation.ranking import rank_scores
+from volary.evaluation.ranking import Weight, compute_weighted_auprc
 from volary.protocol.errors import InputError
 
 Float64Array: TypeAlias = NDArray[np.float64]
@@ -29,6 +29,8 @@ _MAX_FRAUD_SHARE = 2 / 3
 _MIN_LIKELIHOOD_GAIN = 10.0
 _MIN_GAIN_PER_FRAUD = 0.2
 """The fitted part must raise the log-likelihood by the lower of these. On unrelated labels, it gains about 2."""
+CONCLUSIVE_FRAUD_COUNT = round(_MIN_LIKELIHOOD_GAIN / _MIN_GAIN_PER_FRAUD)
+"""Fewer frauds can pass that test by chance."""
 _RIDGE_WEIGHT = 5.0
 """Draws the blend towards the shared version. It equals the evidence of a few frauds."""
 _SHARED_ODDS_FACTORS = (*(2.0**-exponent for exponent in range(9)), 1e-30)
@@ -78,7 +80,7 @@ def estimate_auprc_error(labels: NDArray[np.bool_]) -> float:
 def fit_blend(
     component_scores: Sequence[FloatArray],
     labels: NDArray[np.bool_],
-    legitimate_weight: float,
+    legitimate_weight: Weight,
     variant_scores: Sequence[FloatArray] = (),
 ) -> Blend:
     """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records.
@@ -89,7 +91,7 @@ def fit_blend(
         raise InputError("the model gives scores that are not finite")
 
     def measure_auprc(scores: FloatArray) -> float:
-        return rank_scores(scores, labels).compute_auprc(legitimate_weight)
+        return compute_weighted_auprc(scores, labels, legitimate_weight)
 
     weights = np.where(labels, 1.0, legitimate_weight)
     terms = [_calibrate_scores(scores, labels, weights) for scores in (component_scores[0], *variant_scores)]
@@ -116,14 +118,28 @@ def _check_labels(fitted_scores: Float64Array, labels: NDArray[np.bool_], record
     """A model of inverted or misaligned labels is useless, but would beat a deployed one on those labels."""
     if (fraud_share := float(np.average(labels, weights=record_weights))) > _MAX_FRAUD_SHARE:
         raise InputError(f"{fraud_share:.0%} of the held-out records are labelled fraud; check that 1 means fraud")
-    base_logits = np.full(len(labels), math.log(fraud_share / (1 - fraud_share)))
+    if not _exceeds_chance(fitted_scores, labels, record_weights):
+        raise create_label_error(f"{labels.sum()} held-out frauds")
+
+
+def create_label_error(description: str) -> InputError:
+    return InputError(
+        f"no model predicts the {description} better than chance; check that each label belongs to its record, or add"
+        " records"
+    )
+
+
+def predicts_labels(scores: FloatArray, labels: NDArray[np.bool_]) -> bool:
+    """`scores` need no calibration."""
+    weights = np.ones(len(labels))
+    return _exceeds_chance(_calibrate_scores(scores, labels, weights).compute_scores([scores]), labels, weights)
+
+
+def _exceeds_chance(fitted_scores: Float64Array, labels: NDArray[np.bool_], record_weights: Float64Array) -> bool:
+    base_logits = np.full(len(labels), math.log(record_weights[labels].sum() / record_weights[~labels].sum()))
     gain = _compute_log_loss(base_logits, labels, record_weights)
     gain -= _compute_log_loss(base_logits + fitted_scores, labels, record_weights)
-    if gain < min(_MIN_LIKELIHOOD_GAIN, _MIN_GAIN_PER_FRAUD * labels.sum()):
-        raise InputError(
-            f"no model predicts the {labels.sum()} held-out frauds better than chance; check that each label belongs to"
-            " its record, or add records"
-        )
+    return bool(gain >= min(_MIN_LIKELIHOOD_GAIN, _MIN_GAIN_PER_FRAUD * labels.sum()))
 
 
 def _compute_log_loss(logits: Float64Array, labels: NDArray[np.bool_], record_weights: Float64Array) -> float:

@@ -8,9 +8,10 @@ stands for the inverse of that probability, which makes the counts of false posi
 import logging
 import math
 import time
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.evaluation.holdout import Population
 from volary.evaluation.scorer import Resumable, VersionScorer
@@ -18,6 +19,8 @@ from volary.evaluation.versions import Matrix, ModelVersion
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
+
+Scores: TypeAlias = NDArray[np.floating[Any]]
 
 _CERTAIN_RANK = 4000
 """Every record up to this rank is kept. Of 4 million, about 32,000 are."""
@@ -29,6 +32,12 @@ class WeightedScores(NamedTuple):
     scores: Matrix
     weights: Matrix
     """The number of legitimate records for which each score stands."""
+
+
+def compute_sampling_weights(scores: Scores, sorted_scores: Scores, rows_per_score: float) -> Matrix:
+    """Return the inverse of each record's probability of being kept. `sorted_scores` are those of a uniform sample."""
+    ranks = rows_per_score * (len(sorted_scores) - sorted_scores.searchsorted(scores))
+    return np.asarray(np.maximum(1, ranks / _CERTAIN_RANK))
 
 
 class PopulationSampler:
@@ -67,8 +76,7 @@ class PopulationSampler:
             read_seconds += time.monotonic() - read_start_time
             scores = (yield from self._scorer.score_versions((model,), rows))[0]
             read_start_time = time.monotonic()
-            ranks = rows_per_score * (len(sorted_scores) - sorted_scores.searchsorted(scores))
-            weights = np.maximum(1, ranks / _CERTAIN_RANK)
+            weights = compute_sampling_weights(scores, sorted_scores, rows_per_score)
             is_kept = self._rng.random(len(rows)) * weights < 1
             parts.append((rows[is_kept], scores[is_kept], weights[is_kept]))
         self._rows, scores, self._weights = map(np.concatenate, zip(*parts, strict=True))

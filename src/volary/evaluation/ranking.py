@@ -1,12 +1,16 @@
 """Ranking metrics. Equal scores form one threshold, so row order never matters; a NaN score ranks lowest."""
 
 import math
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray
 from volary.protocol.errors import InputError
+
+Weight: TypeAlias = float | NDArray[np.float64]
+"""The number of records for which a legitimate record stands. An array has an entry for each record of either class."""
 
 
 class Ranking:
@@ -70,6 +74,14 @@ def estimate_auprc(
     effects = gradients[np.searchsorted(fraud_scores, legitimate_scores, side="right")]
     unseen_effect = auprc - np.mean(true_positives / (positives + max(0, weights[-1] - 1)))
     return auprc, math.sqrt((weights * np.maximum(0, weights - 1) * effects**2).sum() + unseen_effect**2)
+
+
+def compute_weighted_auprc(scores: FloatArray, labels: NDArray[np.bool_], legitimate_weight: Weight) -> float:
+    ranking = rank_scores(scores, labels)
+    if not isinstance(legitimate_weight, np.ndarray):
+        return ranking.compute_auprc(legitimate_weight)
+    legitimate_scores = np.where(np.isnan(scores), -np.inf, scores)[~labels]
+    return estimate_auprc(ranking.fraud_scores, legitimate_scores, legitimate_weight[~labels])[0]
 
 
 def compute_auprc(scores: FloatArray, labels: NDArray[np.bool_]) -> float:

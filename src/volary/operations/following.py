@@ -1,7 +1,8 @@
 """Keeps a bank's deployed model current.
 
 Invariants: the deployed file changes only by one rename, to a model that is already in the history directory. Over
-any run of promotions, the fitted part's losses of AUPRC on the bank's records, less its gains, stay within chance.
+any run of promotions, the fitted part's losses of AUPRC on the bank's records, less its gains, stay within chance, and
+ties lower the shared version's by at most _MAX_SHARED_LOSS more.
 
 A version that adds only another bank's pattern shows no gain, neither here nor in the consortium's holdouts, so a newer
 version also wins a tie (journal/adaptation.md).
@@ -45,12 +46,12 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-LOSS_KEY = "accumulated_loss"
-"""In the deployed file's metadata: how far its fitted part's AUPRC is below the highest of the earlier promotions."""
+LOSS_KEYS = {"fitted": "accumulated_loss", "shared": "accumulated_shared_loss"}
+"""In the deployed file's metadata: how far that part's AUPRC is below the highest of the earlier promotions."""
 
 _MIN_TIE_MARGIN = 0.005
 """Two fine-tunings differ this much on any holdout."""
-_MAX_STEP_LOSSES = {"adapted": MAX_SHARED_ODDS_COST, "shared": 0.05}
+_MAX_SHARED_LOSS = 0.05
 """Beyond chance. The bank's own models can make up for a ruined version, but not for its foreign patterns."""
 _RECENT_MODEL_COUNT = 24
 
@@ -149,15 +150,13 @@ def lock_history(deployed_path: Path) -> Iterator[None]:
 
 
 class _DeployedModel(NamedTuple):
-    is_calibrated: bool = False
     auprcs: Mapping[str, float] | None = None
     """Those of `measure_model`. None if any candidate may replace it."""
-    loss: float = 0.0
+    losses: Mapping[str, float] = dict.fromkeys(LOSS_KEYS, 0.0)
     version: int = -1
 
-    def compute_loss(self, auprcs: Mapping[str, float]) -> float:
-        """Compare the fitted parts, since the shared odds cost AUPRC only if a version knows foreign patterns."""
-        return 0.0 if self.auprcs is None else max(0.0, self.loss + self.auprcs["fitted"] - auprcs["fitted"])
+    def compute_loss(self, name: str, auprcs: Mapping[str, float]) -> float:
+        return 0.0 if self.auprcs is None else max(0.0, self.losses[name] + self.auprcs[name] - auprcs[name])
 
     def is_beaten(self, version: int, auprcs: Mapping[str, float], margin: float) -> bool:
         """An older or a ruined version may lack foreign patterns, so it must gain more than chance."""
@@ -165,9 +164,11 @@ class _DeployedModel(NamedTuple):
         return self.auprcs is None or all(auprcs[name] > self.auprcs[name] + min_gain for name in ("adapted", "fitted"))
 
     def is_tied(self, auprcs: Mapping[str, float], margin: float) -> bool:
-        deployed = self.auprcs or auprcs
-        has_fallen = any(deployed[name] - auprcs[name] > margin + loss for name, loss in _MAX_STEP_LOSSES.items())
-        return not has_fallen and self.compute_loss(auprcs) <= max(margin, self.loss)
+        """Losses of `adapted` do not add up, since the shared odds cost AUPRC if a version knows foreign patterns."""
+        max_losses = {"fitted": margin, "shared": margin + _MAX_SHARED_LOSS}
+        return (self.auprcs or auprcs)["adapted"] - auprcs["adapted"] <= margin + MAX_SHARED_ODDS_COST and all(
+            self.compute_loss(name, auprcs) <= max(max_loss, self.losses[name]) for name, max_loss in max_losses.items()
+        )
 
 
 class ModelFollower:
@@ -212,9 +213,10 @@ class ModelFollower:
             self._downloaded_candidate = state.epoch, version
         candidate, rng = Scorer(self._candidate_path), np.random.default_rng(0)
         records = self._sample_records(candidate.schema, rng)
-        deployed = self._measure_deployed_model(candidate, records, state)
-        adaptation = adapt_file(self._candidate_path, records, rng, deployed.is_calibrated)
-        auprcs = adaptation.auprcs
+        deployed_scorer = self._load_deployed_model(candidate)
+        is_calibrated = deployed_scorer is not None and deployed_scorer.calibration is not None
+        adaptation = adapt_file(self._candidate_path, records, rng, is_calibrated)
+        auprcs, deployed = adaptation.auprcs, self._measure_deployed_model(deployed_scorer, adaptation.records, state)
         fields = {
             "version": version,
             "auprcs": auprcs,
@@ -226,7 +228,7 @@ class ModelFollower:
         if not (deployed.is_beaten(version, auprcs, margin) or (wins_tie and deployed.is_tied(auprcs, margin))):
             self._last_inputs = inputs
             return self._log_outcome("not_better", **fields)
-        adaptation.metadata[LOSS_KEY] = str(deployed.compute_loss(auprcs))
+        adaptation.metadata.update({key: str(deployed.compute_loss(name, auprcs)) for name, key in LOSS_KEYS.items()})
         state = self._fetch_state()
         if state.alarms or self._is_undone(version, state):
             return self._log_outcome("alarm", alarms=state.alarms or ("rollback",))
@@ -253,28 +255,34 @@ class ModelFollower:
 
         return version_hash is not None and self._call_store(fetch_is_lost)
 
-    def _measure_deployed_model(self, candidate: Scorer, records: BankRecords, state: StoreState) -> _DeployedModel:
+    def _load_deployed_model(self, candidate: Scorer) -> Scorer | None:
         if not self._deployed_path.exists():
-            return _DeployedModel()
+            return None
         deployed = Scorer(self._deployed_path)
         if (deployed.schema, deployed.metadata.get(CONSORTIUM_KEY)) != (
             candidate.schema,
             candidate.metadata[CONSORTIUM_KEY],
         ):
             raise InputError(f"{self._deployed_path} is a model of another consortium or schema; choose another file")
+        return deployed
+
+    def _measure_deployed_model(
+        self, deployed: Scorer | None, records: BankRecords, state: StoreState
+    ) -> _DeployedModel:
+        if deployed is None:
+            return _DeployedModel()
         version = deployed.metadata.get("parent_version") or deployed.metadata.get("version", "")
-        is_calibrated = deployed.calibration is not None
         version_hash = deployed.metadata.get(f"parent_{HASH_KEY}") or deployed.metadata.get(HASH_KEY)
         if version.isdecimal() and (self._is_lost(int(version), version_hash) or self._is_undone(int(version), state)):
-            return _DeployedModel(is_calibrated)
+            return _DeployedModel()
         trained_check = TrainedFraudCheck(self._deployed_path, deployed.model)
         trained_check.add_records(records.validation)
-        model, loss = deployed.model, float(deployed.metadata.get(LOSS_KEY, 0))
+        model, losses = deployed.model, {name: float(deployed.metadata.get(key, 0)) for name, key in LOSS_KEYS.items()}
         if isinstance(model, AdaptedModel) and trained_check.find_problem():
             logger.warning("the holdout has training records of the deployed model, so only its version is measured")
-            model, loss = model.shared, 0.0
+            model, losses = model.shared, losses | {"fitted": 0.0}
         auprcs = measure_model(model, records)
-        return _DeployedModel(is_calibrated, auprcs, loss, int(version) if version.isdecimal() else -1)
+        return _DeployedModel(auprcs, losses, int(version) if version.isdecimal() else -1)
 
     def _promote_model(self, version: int, content: bytes) -> None:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"

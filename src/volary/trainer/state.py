@@ -77,12 +77,17 @@ def _decode_record(data: bytes) -> TrainerRecord:
     return record
 
 
-def read_replica_list(state_directory: Path) -> ReplicaList:
-    """Return the list that the trainer saved, or an empty one if its record is unreadable. Takes no lock."""
+def read_record(state_directory: Path) -> TrainerRecord | None:
+    """Return None if it is absent or unreadable. Takes no lock, so `witness` and `last_sequence` may be outdated."""
     try:
-        return _decode_record((state_directory / _RECORD_FILE_NAME).read_bytes()).get_replica_list()
+        return _decode_record((state_directory / _RECORD_FILE_NAME).read_bytes())
     except (OSError, IntegrityError):
-        return ReplicaList()
+        return None
+
+
+def read_replica_list(state_directory: Path) -> ReplicaList:
+    """Return the list that the trainer saved, or an empty one."""
+    return record.get_replica_list() if (record := read_record(state_directory)) else ReplicaList()
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,6 +11,7 @@ import numpy as np
 from volary.codec.layout import FloatArray
 from volary.evaluation.blending import fit_blend
 from volary.fraud.adaptation.boosting import train_trees
+from volary.fraud.adaptation.label_check import check_label_alignment
 from volary.fraud.adaptation.records import BankRecords
 from volary.fraud.model.adapted import COMPONENT_NAMES, AdaptedModel, create_variants
 from volary.fraud.model.files import load_scoring_model
@@ -42,6 +43,7 @@ def adapt_model(shared: FraudModel, trees: TreeModel, records: BankRecords, rng:
         scores = [*(records.score_validation(model.compute_scores) for model in (shared, fine_tuned)), tree_scores]
         variant_scores = [records.score_validation(variant.compute_scores) for variant in create_variants(shared)]
     blend = fit_blend(scores, records.validation.labels, records.legitimate_weight, variant_scores)
+    check_label_alignment(records, lambda sample, _: shared.compute_scores(sample))
     return AdaptedModel(shared, fine_tuned, trees, blend, np.sort(compute_fraud_fingerprints(records.training)))
 
 
@@ -49,7 +51,8 @@ class Adaptation(NamedTuple):
     model: AdaptedModel
     metadata: dict[str, str]
     auprcs: dict[str, float]
-    """Those of `measure_model`."""
+    """Those of `measure_model` on `records`."""
+    records: BankRecords
 
     def encode_file(self) -> bytes:
         return encode_adapted_file(self.model.tensors, self.metadata)
@@ -61,12 +64,14 @@ def adapt_file(
     """An adapted model is adapted again from the shared version that it contains. A calibrated one stays calibrated."""
     parent, parent_metadata = load_scoring_model(model_path)
     shared = parent.shared if isinstance(parent, AdaptedModel) else parent
-    model = adapt_model(shared, train_trees(records, rng), records, rng)
+    trees = train_trees(records, rng)
+    records = records.stratify_validation([shared.compute_scores, trees.compute_scores], rng)
+    model = adapt_model(shared, trees, records, rng)
     metadata = derive_adapted_metadata(model_path, parent_metadata) | {ADAPTATION_KEY: model.encode_adaptation()}
     scores = _score_parts(model, records)
     if is_calibrated or CALIBRATION_KEY in metadata:
         metadata[CALIBRATION_KEY] = msgspec.json.encode(records.fit_calibration(scores["adapted"])).decode()
-    return Adaptation(model, metadata, {name: records.measure_auprc(part) for name, part in scores.items()})
+    return Adaptation(model, metadata, {name: records.measure_auprc(part) for name, part in scores.items()}, records)
 
 
 def measure_model(model: FraudModel | AdaptedModel, records: BankRecords) -> dict[str, float]:

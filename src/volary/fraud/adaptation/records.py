@@ -1,17 +1,19 @@
 """The part of a bank's records that adaptation holds in memory."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from volary.codec.layout import FloatArray
 from volary.evaluation.blending import MIN_CLASS_COUNT, check_class_counts
-from volary.evaluation.ranking import rank_scores
+from volary.evaluation.population import compute_sampling_weights
+from volary.evaluation.ranking import Weight, compute_weighted_auprc
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.holdout import HoldoutSplit
 from volary.fraud.input.schema import FeatureSchema
@@ -30,31 +32,69 @@ _THREAD_COUNT = 4
 _TASK_ROW_COUNT = 8192
 
 
+class SampledHoldout(NamedTuple):
+    stream_records: Callable[[], Iterator[Dataset]]
+    legitimate_rate: float
+    fraud_rate: float
+    """The shares of each class that are in the uniform sample."""
+
+
+def _score_records(records: Dataset, compute_scores: Callable[[Dataset], FloatArray]) -> FloatArray:
+    starts = range(0, len(records), _TASK_ROW_COUNT)
+    parts = [records.select_rows(slice(start, start + _TASK_ROW_COUNT)) for start in starts]
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        return np.concatenate([np.empty(0, np.float32), *executor.map(compute_scores, parts)])
+
+
 @dataclass(frozen=True)
 class BankRecords:
     training: Dataset
     validation: Dataset
-    legitimate_weight: float
+    legitimate_weight: Weight
     """The weight of a legitimate record of `validation` that restores the bank's fraud rate."""
     split: HoldoutSplit
     is_split_by_time: bool
     is_trainer_split: bool = False
     """If false, the shared version may have trained on `validation`."""
     maturity_days: float | None = None
+    sampled_holdout: SampledHoldout | None = None
+    """None unless the legitimate records of `validation` are a uniform sample of it."""
 
     def score_validation(self, compute_scores: Callable[[Dataset], FloatArray]) -> FloatArray:
-        starts = range(0, len(self.validation), _TASK_ROW_COUNT)
-        parts = [self.validation.select_rows(slice(start, start + _TASK_ROW_COUNT)) for start in starts]
-        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            return np.concatenate(list(executor.map(compute_scores, parts)))
+        return _score_records(self.validation, compute_scores)
+
+    def stratify_validation(
+        self, score_functions: Sequence[Callable[[Dataset], FloatArray]], rng: np.random.Generator
+    ) -> "BankRecords":
+        """Resample the legitimate records, keeping all that any function ranks highly (evaluation/population.py).
+
+        No record is less likely to be kept than in the uniform sample, so other models are measured no worse.
+        """
+        if (holdout := self.sampled_holdout) is None:
+            return self
+        labels, max_weight = self.validation.labels, 1 / holdout.legitimate_rate
+        sorted_scores = [np.sort(self.score_validation(function)[~labels]) for function in score_functions]
+        parts, part_weights = [self.validation.select_rows(labels)], [np.ones(labels.sum())]
+        for batch in holdout.stream_records():
+            batch = batch.select_rows(~batch.labels)
+            weights = np.full(len(batch), max_weight)
+            for function, scores in zip(score_functions, sorted_scores, strict=True):
+                weights = np.fmin(
+                    weights, compute_sampling_weights(_score_records(batch, function), scores, max_weight)
+                )
+            is_kept = rng.random(len(batch)) * weights < 1
+            parts.append(batch.select_rows(is_kept))
+            part_weights.append(holdout.fraud_rate * weights[is_kept])
+        validation, weights = concatenate_datasets(parts), np.concatenate(part_weights)
+        return replace(self, validation=validation, legitimate_weight=weights, sampled_holdout=None)
 
     def measure_auprc(self, validation_scores: FloatArray) -> float:
-        return rank_scores(validation_scores, self.validation.labels).compute_auprc(self.legitimate_weight)
+        return compute_weighted_auprc(validation_scores, self.validation.labels, self.legitimate_weight)
 
     def fit_calibration(self, validation_scores: FloatArray) -> Calibration:
-        """Records of the class that was sampled at the lower rate are repeated, to restore the fraud rate."""
-        labels, weight = self.validation.labels, self.legitimate_weight
-        counts = np.diff(np.cumsum(np.where(labels, 1, weight) / min(1, weight)).round(), prepend=0).astype(np.intp)
+        """Records that were sampled at a lower rate are repeated, to restore the fraud rate."""
+        weights = np.where(labels := self.validation.labels, 1, self.legitimate_weight)
+        counts = np.diff(np.cumsum(weights / weights.min()).round(), prepend=0).astype(np.intp)
         return fit_calibration(validation_scores.repeat(counts), labels.repeat(counts))
 
 
@@ -112,7 +152,8 @@ def sample_records(
     check_class_counts(validation.labels, "the held-out records", advice)
     state, weight = records.state, fraud_rate / legitimate_rate
     split_fields = state.create_split(schema), state.is_later_than_training, data.is_trainer_split, state.maturity_days
-    return BankRecords(training, validation, weight, *split_fields)
+    holdout = SampledHoldout(records.stream_holdout, legitimate_rate, fraud_rate) if legitimate_rate < 1 else None
+    return BankRecords(training, validation, weight, *split_fields, holdout)
 
 
 def warn_of_unknown_maturity(config: DataConfig, records: BankRecords) -> None:

@@ -1,0 +1,13 @@
+# `adapt` and `follow` measured a large holdout on a uniform sample
+
+**Found by** a developer (a model), while fixing [the same fault in the trainer](auprc-rested-on-ten-records.md).
+
+**Symptom.** With 2 million held-out records and 0.1% frauds, the printed AUPRC of the shared version and of the trees was up to 1.8 points off in four samples. The blend, the calibration and `follow`'s comparison used the same sample.
+
+**Cause.** The AUPRC depends on the few highest legitimate scores, of which a uniform sample of 200,000 has a tenth.
+
+**Fix.** After the trees have trained, one pass scores every held-out record with them and with the shared version. A record is kept with the highest of three probabilities: those that its two ranks give it, as in the trainer, and the uniform one. So no other model is measured worse than before. The errors fell below 0.05 points. `follow` measures the deployed model on the same records. The adaptation of a PyTorch module is unchanged.
+
+**Cost.** 14 s of CPU time per million held-out records with 328 trees, on a busy core. Holdouts up to 200,000 legitimate records have no pass.
+
+**Test.** `test_figures_of_a_sampled_holdout_equal_those_of_all_its_records` in `tests/fraud/test_adaptation.py`.
