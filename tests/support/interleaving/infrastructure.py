@@ -60,7 +60,8 @@ def classify_transaction(transaction):
         seal = decode_object(value[8:], Seal)
         if seal.rollback:
             return "rollback"
-        return "amend" if seal.unavailable_ids or seal.deferred_ids else "seal"
+        is_new = any(get_key_name(item.key) == "roster" for item in transaction.comparisons)
+        return "amend" if seal.unavailable_ids or seal.deferred_ids or not is_new else "seal"
     return {"inbox": "submit", "head": "commit"}.get(name, name)
 
 

@@ -123,8 +123,9 @@ class InvariantChecker:
             self._check_deferral(seal, puts[1:], revision)
             return
         added_ids = seal.unavailable_ids[len(self.seal.unavailable_ids) :]
-        expected = msgspec.structs.replace(self.seal, unavailable_ids=(*self.seal.unavailable_ids, *added_ids))
-        self.require(seal == expected, "an amendment extends the current seal")
+        kept_ids = [name for name in self.seal.unavailable_ids if added_ids or name in seal.unavailable_ids]
+        expected = msgspec.structs.replace(self.seal, unavailable_ids=(*kept_ids, *added_ids))
+        self.require(seal == expected, "an amendment only adds, or only removes, marks of the current seal")
         self.require(self.destroyed_ids.issuperset(added_ids), "only a destroyed payload is given up")
         self.seal = seal
 

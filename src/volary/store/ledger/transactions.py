@@ -102,6 +102,8 @@ class Ledger:
         self._evaluation_verifier = evaluation_verifier
         self._roster_verifier = roster_verifier
         self._admin_verifier = admin_verifier
+        self._proof_keys = (ROSTER_KEY, RULE_VERSION_KEY) if admin_verifier else ()
+        """They decide whether a pin or a rollback needs an admin's signature, and whose."""
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
         self._local_reads = Batcher(self._read_local_changes, concurrency=1, max_batch_size=2**31)
         self._view_lock = asyncio.Lock()
@@ -358,11 +360,12 @@ class Ledger:
         seal = msgspec.structs.replace(self._create_seal(seed, 0, rule_version, unix_time), rollback=rollback)
         pairs = (*view.control.rollback_pairs, (seal.version, rollback.version))
         puts = self._create_rule_version_puts(seal)
+        keys = HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY, *self._proof_keys
         if self._admin_verifier and self.pin_list:
             proof = self._admin_verifier.create_rollback_proof(approval, rollback, view)
             puts.append((f"{ROLLBACK_PREFIX}{seal.version}", proof))
         return await self._write(
-            view.require_unchanged(HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY, RULE_VERSION_KEY),
+            view.require_unchanged(*dict.fromkeys(keys)),
             (SEAL_KEY, encode_versioned(seal)),
             (CONTROL_KEY, encode_object(msgspec.structs.replace(view.control, rollback_pairs=pairs))),
             *puts,
@@ -465,7 +468,7 @@ class Ledger:
         if self._admin_verifier and self.pin_list:
             proof = self._admin_verifier.create_pin_proof(signed, pin_list, view)
         return await self._write_pinned(
-            [*encode_pin_values(pin_list, proof).items()], max_head_version, RULE_VERSION_KEY
+            [*encode_pin_values(pin_list, proof).items()], max_head_version, *self._proof_keys
         )
 
     async def repair_pins(self) -> None:
@@ -478,14 +481,14 @@ class Ledger:
     async def replace_evaluation(self, value: bytes, certificate: bytes, max_head_version: int | None = None) -> bool:
         """The state's candidates act as pins, and `max_head_version` is as in `change_pin`."""
         return await self._write_pinned(
-            [(EVALUATION_KEY, value), (EVALUATION_CERTIFICATE_KEY, certificate)], max_head_version
+            [(EVALUATION_KEY, value), (EVALUATION_CERTIFICATE_KEY, certificate)], max_head_version, ROSTER_KEY
         )
 
     async def _write_pinned(
         self, puts: Sequence[tuple[str, bytes]], max_head_version: int | None, *compared_keys: str
     ) -> bool:
         self.view.check_writable()
-        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY, ROSTER_KEY, *compared_keys)
+        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY, *compared_keys)
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
         return await self._write(comparisons, *puts)
