@@ -9,7 +9,7 @@ The trainers need 1.3 TB of memory, so one machine cannot answer it. `full_size_
 ## 1,200 trainers
 
 `scenarios/full_size.toml` with seed 40733, 630 s and the faults below, on 104 virtual machines: replicas and the observer with 8 cores, storage nodes with 6, and 92 for the banks with 4 cores, 16 GB and 13 to 15 trainers.
-Round trips were 60 ms to the banks and 30 ms within the store, through a tunnel on the same cores. The replicas' and nodes' data was on volumes that drop unsynced writes at a power loss. One run.
+Round trips were 60 ms to the banks and 30 ms within the store, through a tunnel on the same cores. The replicas' and nodes' data was on volumes that drop unsynced writes at a power loss. One run, from before a restart within one boot [could skip the start gate](bugs/running-majority-waits.md).
 
 **Promises 1, 2, 3 and 5 held** for 159,441 acknowledged updates in 311 versions. The model held 80% of central from 36 s and 90% from 71 s, and ended at 0.718 against a central 0.715. No alarm was raised.
 
@@ -26,7 +26,7 @@ Round trips were 60 ms to the banks and 30 ms within the store, through a tunnel
 After the power loss, the replicas voted 6 to 10 s after the last start and served 3 to 5 s later. The storage nodes served after another 9 s, and the first step took 6 s. Two steps then ran on the replicas, and all later ones on the nodes.
 The minute from 440 s merged 164 updates a second, against 209 in the minute before the outage. The submit interval was growing to its sustained length during that time, and 44 trainers had ended.
 
-**The run exited with 1, for my placement of the trainers.** At the rollback, the kernel ended 44 trainers on the 24 machines that had 15 each. A trainer takes 0.85 GB while it reads earlier versions through
+**The run exited with 1, because of the placement of the trainers.** At the rollback, the kernel ended 44 trainers on the 24 machines that had 15 each. A trainer takes 0.85 GB while it reads earlier versions through
 [undo logs](evaluation-cost.md), and the documents allowed 1.1 GB. A rollback turns those versions into files, and the next evaluation loads two whole tables, at every trainer at once: the peak was 1.48 GB, as in release 0.8.0 at every evaluation.
 The documents now give that figure. Closing the undo logs instead of copying them would save one of the three copies at the price of rebuilding each reference, and was not built.
 
