@@ -10,7 +10,7 @@
 
 - The forward hook counts the inputs of each `Linear` layer that reads data. A column with at most two values is an indicator, and a layer with a rare one is a table of columns. The existing probe finds their support, from the layer's inputs.
   A layer without indicators is dropped after its first batch, and the hook with it. A compiled module's first calls are repeated without the compiler.
-- If the 16 records leave some entry of a parameter unread, one record's gradient classifies it. The sign flips still tell a dense layer with inactive units.
+- If the 16 records leave some entry of a parameter unread, they are repeated with the integer inputs of the first, and that gradient classifies it. One record's gradient was tried first: with sparse features and a squared error, it refused 30 of 36 hand-written dense networks.
 - A shared buffer with a table's shape that changes by more than a cast is refused.
 - `set_holdout` writes NaN into every eighth row of a numpy tensor. In a dense tensor that reaches all scores, and in a table some.
 

@@ -621,6 +621,17 @@ def test_dense_layer_with_inactive_units_is_no_table(layer_class, table_name):
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_hand_written_layer_with_sparse_features_is_no_table(seed):
+    torch.manual_seed(seed)
+    model = nn.Sequential(MatrixProduct(12, 8), nn.ReLU(), MatrixProduct(8, 1))
+    features = torch.randn(256, 12) * (torch.rand(256, 12) < torch.linspace(0.05, 0.7, 12))
+    with open_guard(model) as guard:
+        model(features).square().sum().backward()
+        guard.withhold_rows({"kernel": model[0].kernel}, update := {"kernel": np.ones((12, 8), np.float32)})
+    assert update["kernel"].all()
+
+
 @pytest.mark.parametrize("layer_class", [nn.Linear, nn.Embedding])
 def test_parametrization_is_guarded_like_its_layer(layer_class):
     layer = nn.utils.parametrizations.orthogonal(layer_class(8, 8))

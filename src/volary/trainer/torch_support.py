@@ -355,7 +355,7 @@ class CategoryGuard:
             return
         with self._enable_gradients():
             gradients = self._differentiate_scores(self._sample, tensors)
-            record_gradients = self._differentiate_scores(self._sample[:1], tensors)
+            record_gradients = self._differentiate_scores(_copy_first_categories(self._sample), tensors)
             other_tensors = [tensor for tensor, gradient in zip(tensors, gradients, strict=True) if gradient is None]
             other_gradients = self._differentiate_scores(self._sample, other_tensors, _sum_other_outputs)
         for tensor, gradient, record_gradient in zip(tensors, gradients, record_gradients, strict=True):
@@ -682,6 +682,15 @@ def _split_records(batch: ObservedBatch, indices: list[int]) -> list[_Record]:
     rows = map(list, zip(*columns, strict=True))
     fields = signature, batch.function, batch.structure, batch.is_announced
     return [_Record(*fields, *row) for row in zip(rows, batch.hashes[indices].tolist(), strict=True)]
+
+
+def _copy_first_categories(records: list[_Record]) -> list[_Record]:
+    """Return `records` with the integer inputs of the first. They read few rows of a table, unlike a dense layer's."""
+
+    def select_leaf(leaf: Any, first_leaf: Any) -> Any:
+        return first_leaf if has_records(leaf) and not leaf.is_floating_point() else leaf
+
+    return [record._replace(leaves=list(map(select_leaf, record.leaves, records[0].leaves))) for record in records]
 
 
 def _call_function(records: list[_Record]) -> Any:
