@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 
 import pytest
@@ -194,7 +195,7 @@ def test_only_a_starving_store_gets_an_update_before_the_previous_result(cluster
         trainer.flat += 1
         trainer.submit()
         poll_until(lambda: not trainer.has_pending_update)
-        poll_until(lambda: not trainer.should_submit())
+        poll_until(lambda: not trainer.should_submit() and trainer._connection._timer.get_due_time(0) == math.inf)
         assert not trainer.wait_for_signal(1)
         cluster.is_starving, cluster.is_link_down = is_starving, is_starving
         assert trainer.wait_for_signal(120)
