@@ -294,8 +294,9 @@ def test_mostly_empty_last_row_with_the_row_count_is_refused(tmp_path, monkeypat
     lines = ["id,merchant,amount,country,channel,note", *(f"{index},a,1.5,DE,web," for index in range(1, 21))]
     with pytest.raises(InputError, match="row 22 may be a total or a trailer"):
         count_records(tmp_path, [*lines, trailer])
-    for record in ("21,a,20,DE,,", "t21,a,7,,,"):
+    for record in ("21,a,20,DE,,", "t21,a,7,,,", "21,a,7,,,"):
         assert count_records(tmp_path, [*lines, record]) == 21
+    assert count_records(tmp_path, [lines[0], *["t,a,1.5,,,"] * 20, "t,a,20,,,"]) == 21
 
 
 def test_sum_of_many_records_is_no_record_whatever_its_other_fields(tmp_path):

@@ -22,6 +22,8 @@ class RawBatch:
     """From 1. In a CSV file, the numbers that a spreadsheet shows: they count the header and empty rows."""
     last_fields: tuple[str, ...] = ()
     """In a CSV file, the stripped fields of the last row, also from columns that are not read."""
+    previous_fields: tuple[str, ...] = ()
+    """Those of the row before it, if that is in this batch."""
 
 
 class CellError(Exception):

@@ -184,9 +184,12 @@ def _select_rows(
 ) -> RawBatch:
     if not is_selected.all():
         table, row_numbers = table.filter(is_selected), row_numbers[is_selected]
-    last_fields = tuple(text.strip() for column in table.columns for text in column[-1:].to_pylist())
+    last_fields, previous_fields = (
+        tuple(text.strip() for column in table.columns for text in column[rows].to_pylist())
+        for rows in (slice(-1, None), slice(-2, -1))
+    )
     columns = {column: table[index].combine_chunks() for column, index in indices.items()}
-    return RawBatch(columns, row_numbers, last_fields)
+    return RawBatch(columns, row_numbers, last_fields, previous_fields)
 
 
 def _count_names(row: list[str], expected_names: set[str]) -> int:

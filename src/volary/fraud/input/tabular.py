@@ -256,9 +256,7 @@ def stream_file(
             yield deferred[0]
             deferred = None
         if file.delimiter:
-            kind = summary_detector.add_batch(
-                [columns[name] for name in number_columns], len(labels), batch.last_fields
-            )
+            kind = summary_detector.add_batch([columns[name] for name in number_columns], batch)
             if last_row_errors and kind != "total":
                 raise last_row_errors[0]
             if kind != "record":

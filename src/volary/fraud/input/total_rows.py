@@ -7,6 +7,8 @@ from typing import Any, Literal, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.fraud.input.columns import RawBatch
+
 RowKind: TypeAlias = Literal["record", "total", "ambiguous"]
 
 _TOTAL_PATTERN = re.compile(r"(grand )?(total[es]?|totaal|sum|summe|gesamt(summe)?) ?:?", re.IGNORECASE)
@@ -32,24 +34,30 @@ class SummaryDetector:
     """A row is a total only if arithmetic proves it: it holds a word such as Total, and a long sum or only sums.
 
     Any other row with a sum, or with such a word and an empty field, is ambiguous. Total is also a merchant.
-    So is a mostly empty row with the number of rows.
+    So is a row with the number of rows that is mostly empty, and emptier than the previous one.
     """
 
     def __init__(self, column_count: int) -> None:
         self._sums = np.zeros(column_count)
         self._term_counts = np.zeros(column_count, np.int64)
         self._row_count = 0
+        self._last_fields: Sequence[str] = ()
 
-    def _has_row_count(self, last_fields: Sequence[str]) -> bool:
-        """The count may include the header and the trailer."""
-        texts, counts = list(filter(None, last_fields)), [str(self._row_count + offset) for offset in (-1, 0, 1)]
-        is_sparse = len(texts) <= min(_MAX_TRAILER_VALUE_COUNT, len(last_fields) / 2)
-        has_count = any(text.lstrip("0") in counts for text in texts)
-        return is_sparse and has_count and self._row_count > _MIN_COUNTED_ROW_COUNT
+    def _has_row_count(self, last_fields: Sequence[str], previous_fields: Sequence[str]) -> bool:
+        """The count may include the header and the trailer. A running ID follows that of the previous row."""
+        value_count, counts = sum(map(bool, last_fields)), range(self._row_count - 1, self._row_count + 2)
+        if value_count > min(_MAX_TRAILER_VALUE_COUNT, len(last_fields) / 2) or counts.start < _MIN_COUNTED_ROW_COUNT:
+            return False
+        return value_count < sum(map(bool, previous_fields)) and any(
+            text.lstrip("0") == str(count) and previous_text.lstrip("0") != str(count - 1)
+            for text, previous_text in zip(last_fields, previous_fields, strict=True)
+            for count in counts
+        )
 
-    def add_batch(self, columns: Sequence[NDArray[Any]], row_count: int, last_fields: Sequence[str]) -> RowKind:
+    def add_batch(self, columns: Sequence[NDArray[Any]], batch: RawBatch) -> RowKind:
         """Classify the last row of a batch, given its numeric `columns`."""
-        self._row_count += row_count
+        last_fields, previous_fields = batch.last_fields, batch.previous_fields or self._last_fields
+        self._row_count, self._last_fields = self._row_count + len(batch.row_numbers), last_fields
         sum_count = term_count = 0
         for index, values in enumerate(columns):
             terms = np.nan_to_num(values)
@@ -66,7 +74,7 @@ class SummaryDetector:
         has_word = has_total_word(texts)
         if has_sum and has_word and (len(texts) == 1 + sum_count or term_count >= _COINCIDENCE_TERM_COUNT):
             return "total"
-        if (texts and _TRAILER_PATTERN.fullmatch(texts[0])) or self._has_row_count(last_fields):
+        if (texts and _TRAILER_PATTERN.fullmatch(texts[0])) or self._has_row_count(last_fields, previous_fields):
             return "ambiguous"
         if has_sum and (has_word or (has_empty_field and len(texts) <= 1 + sum_count)):
             return "ambiguous"
