@@ -29,9 +29,12 @@ A member whose log reaches both offsets continues as if it had been paused: unti
 **A first design could lose a write.** A stopped member used to be fenced at once, which protected it from a peer that was reverted with its memory. So each report now has the sender's `CLOCK_BOOTTIME`, and the
 restarted member admits only the peers whose clock has kept pace with its own, within the round trips and 0.1 s. A peer of 0.8.0 sends no clock, and is not admitted in this way.
 
+**A second one could too,** as a tester (a model) showed: a run with a read-only or another `/dev/shm` left the earlier record valid for a revert to before that run. The record must now be writable,
+and the last run's ID is also saved in `store.founded/`. A replica that cannot write there treats each restart as a reboot.
+
 **Costs.** Two or three system calls for each message from etcd, and one more checkpoint at its start.
 
 **Limits.** A hypervisor that advances that clock over a revert defeats the comparison within those 30 s, as it does for a paused member. A run of 0.8.0 writes no record, so a downgrade, a revert to just
-before it and an upgrade within 30 s would pass. A stop of over 30 s still waits, since the others are fenced by then.
+before it and an upgrade within 30 s would pass. So would one run that shares neither `/dev/shm` nor `store.founded/` with those around it. A stop of over 30 s still waits, since the others are fenced by then.
 
 **Tests.** `tests/store/test_process_restart.py`. The other tests' stops now delete the record, so that they still model reboots.

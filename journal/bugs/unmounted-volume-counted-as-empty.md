@@ -10,9 +10,10 @@ A volume that returns under another device number is accepted by its files.
 
 **Cost.** An empty volume that is mounted under a running replica needs a restart of that replica, as its status says.
 
-**A start on a bare mount point** looked like a replaced disk. Each start now saves the mount point beside the key, and a later one without a log is refused while that directory exists and is no mount point.
+**A start on a bare mount point** looked like a replaced disk. Each start now saves the mount point beside the key, and a later one without a log is refused while that path is no mount point.
+A first version excused an absent directory, and a tester (a model) lost updates with a mount below another late mount.
 
 **Limits.** That needs a writable `store.founded/`, and one earlier start of this release. Mount points are found by device, since systemd's sandbox bind-mounts the state directory even when it is bare.
-So a bind mount from the same file system is not recognized. A test of that would need the privilege to mount.
+So a bind mount from the same file system is not recognized, and neither is a container's bind mount of a bare host directory. A test of that would need the privilege to mount.
 
 **Tests.** `test_unmounted_volume_is_no_empty_log_and_needs_no_restart`, and `tests/store/test_bare_mount_point.py`.

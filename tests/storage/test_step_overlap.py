@@ -97,7 +97,11 @@ async def test_a_commit_frees_the_children_keeps_their_outputs_and_fills_the_dow
         # The first node to finish. A late one may join after the commit, and its session then ends when it is idle.
         outputs = [item for item in answers if item[2].output_hashes]
         sessions, call, progress = max(outputs, key=lambda item: len(item[1].input_hashes))
-        await wait_until(lambda: any(key.commit_time and task.done() for key, task in sessions._sessions.items()))
+        await wait_until(
+            lambda: (
+                (states := [task.done() for key, task in sessions._sessions.items() if key.commit_time]) and all(states)
+            )
+        )
         assert sessions._idle_children
         late_progress = await sessions.advance_step("late/replica", replace(call, inputs=[]))
         assert late_progress.output_hashes == progress.output_hashes

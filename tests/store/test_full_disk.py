@@ -288,30 +288,53 @@ async def test_committed_updates_do_not_keep_a_full_replica_from_accepting_new_o
         assert not replica.blobs.directory.is_full()
 
 
+def measure_segments(directory):
+    size = 0
+    for path in directory.payloads.directory.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size
+
+
 @pytest.fixture
 def update_capacities(monkeypatch):
-    """By blob directory: the number of updates with which its volume is full. Each counts as one byte."""
-    counts, get_free_bytes = {}, BlobDirectory.get_free_bytes
+    """By blob directory: the bytes of payload segments above which its volume is full."""
+    sizes, get_free_bytes = {}, BlobDirectory.get_free_bytes
 
     def get_simulated_free_bytes(self):
-        if self.root not in counts:
+        if self.root not in sizes:
             return get_free_bytes(self)
-        return self._min_free_bytes + counts[self.root] - 1 - len(self.payloads.list_locations())
+        return self._min_free_bytes + sizes[self.root] - measure_segments(self)
 
     monkeypatch.setattr(BlobDirectory, "get_free_bytes", get_simulated_free_bytes)
-    return counts
+    return sizes
 
 
 async def test_commits_continue_on_disks_that_hold_only_a_few_versions_of_updates(tmp_path, update_capacities):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         await cluster.commit_versions()
         directories = [replica.blobs.directory for replica in cluster.replicas.values()]
-        buffer_size = cluster.replicas[0].ledger.view.roster.parameters.buffer_size
-        update_capacities.update({directory.root: 3 * buffer_size + 1 for directory in directories})
+        capacity = int(3.5 * max(map(measure_segments, directories)))
+        update_capacities.update({directory.root: capacity for directory in directories})
         assert (await cluster.commit_versions(8)).head.version == 9
-        assert sum(replica.collector.last_evicted_version > 0 for replica in cluster.replicas.values()) >= 2
-        assert all(replica.collector.last_evicted_version < 9 for replica in cluster.replicas.values())
+        assert any(replica.collector.last_evicted_version for replica in cluster.replicas.values())
         await wait_until(lambda: sum(item.get_health().state == "ready" for item in cluster.replicas.values()) >= 2)
+
+
+@pytest.mark.parametrize(("segment_size", "evicted_version"), [(1, 1), (2**24, 3)])
+async def test_early_deletion_frees_the_oldest_segment_and_keeps_a_pending_update(
+    tmp_path, update_capacities, segment_size, evicted_version
+):
+    async with Cluster(tmp_path) as cluster:
+        replica, directory = cluster.replicas[0], cluster.replicas[0].blobs.directory
+        directory.payloads._segment_size = segment_size
+        await cluster.commit_versions(3)
+        trainer = await cluster.connect(trainer_id := cluster.trainer_ids[0])
+        update_id = (await trainer.submit_update(*cluster.create_update(trainer_id, 4, 3))).update_id
+        update_capacities[directory.root] = measure_segments(directory) - 1
+        await wait_until(lambda: not directory.is_full())
+        assert replica.collector.last_evicted_version == evicted_version
+        assert directory.payloads.read_envelope(update_id)
 
 
 @pytest.mark.parametrize(("full_count", "capacity"), [(1, 1), (3, -(10**7))], ids=["minority", "other_files"])

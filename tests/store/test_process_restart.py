@@ -105,6 +105,25 @@ async def test_restarted_member_does_not_join_a_peer_that_was_reverted_with_its_
         await assert_waits_for(outdated, holder)
 
 
+async def test_record_is_void_after_a_run_with_another_shared_memory(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path, fence_timeout=600) as cluster:
+        reverted, holder, outdated = await start_cluster(cluster)
+        await reverted.kill(keeps_memory=True)
+        backup = reverted.copy_directory()
+        with monkeypatch.context() as patch:
+            patch.setattr(run_record, "SHARED_MEMORY_DIRECTORY", tmp_path)
+            reverted.start()
+        await reverted.wait_until_voter()
+        await outdated.kill(keeps_memory=True)
+        await holder.put("saved")
+        await asyncio.gather(reverted.kill(keeps_memory=True), holder.kill())
+        revert_directory(reverted.directory, backup)
+        for replica in (reverted, outdated):
+            replica.start()
+        await wait_until(lambda: outdated.supervisor.pid)
+        await assert_waits_for(reverted, holder)
+
+
 async def test_mark_follows_etcd_into_a_new_segment(tmp_path):
     async with EtcdCluster(tmp_path, fence_timeout=600) as cluster:
         absent, restarted, _ = await start_cluster(cluster)

@@ -136,8 +136,10 @@ async def test_write_survives_a_revert_with_memory_before_the_isolated_member_is
             pytest.fail("a quorum serves without the acknowledged write")
 
 
-async def test_disk_that_is_reverted_to_before_the_first_start_does_not_vote(tmp_path):
+@pytest.mark.parametrize("keeps_memory", [False, True])
+async def test_disk_that_is_reverted_to_before_the_first_start_does_not_vote(tmp_path, keeps_memory):
     async with EtcdCluster(tmp_path) as cluster:
+        cluster.keeps_memory = keeps_memory
         reverted, holder, outdated = cluster
         initialize_member(reverted.config)
         backup = reverted.copy_directory()
@@ -153,8 +155,10 @@ async def test_disk_that_is_reverted_to_before_the_first_start_does_not_vote(tmp
         await assert_all_read(cluster, {"saved"})
 
 
-async def test_list_that_is_reverted_to_a_removal_still_leads_to_the_holder(tmp_path):
+@pytest.mark.parametrize("keeps_memory", [False, True])
+async def test_list_that_is_reverted_to_a_removal_still_leads_to_the_holder(tmp_path, keeps_memory):
     async with EtcdCluster(tmp_path) as cluster:
+        cluster.keeps_memory = keeps_memory
         reverted, outdated, holder = await cluster.start()
         await cluster.kill_and_remove(holder)
         backup = reverted.copy_directory()
@@ -171,8 +175,10 @@ async def test_list_that_is_reverted_to_a_removal_still_leads_to_the_holder(tmp_
         await assert_all_read(cluster, {"saved"})
 
 
-async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
+@pytest.mark.parametrize("keeps_memory", [False, True])
+async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path, keeps_memory):
     async with EtcdCluster(tmp_path, rejoin_delay=0) as cluster:
+        cluster.keeps_memory = keeps_memory
         reverted, intact, revoked = await cluster.start()
         await revoked.kill()
         backup, old_roster = reverted.copy_directory(), dict(cluster.roster)
@@ -188,7 +194,8 @@ async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
             replica.start()
         for replica in (reverted, revoked):
             await replica.wait_for_reason(f"waiting for {intact.member_id}, which")
-            assert replica.supervisor.pid is None
+            # An intact log may restart, but has no quorum without the reverted one.
+            assert replica.supervisor.pid is None or (keeps_memory and replica is revoked)
         reverted.roster, reverted.unreachable_ids = cluster.roster, ()
         await assert_all_read((reverted, intact, replacement), {"saved"})
         assert [replica.supervisor.rejoin_count for replica in (intact, replacement)] == rejoin_counts
@@ -241,16 +248,17 @@ async def test_founder_reverted_to_before_the_store_grew_listens_for_the_later_r
         await assert_all_read(cluster, {"saved", "later"})
 
 
-async def test_status_names_the_holder_and_the_acknowledged_update_survives(tmp_path):
+@pytest.mark.parametrize("keeps_memory", [False, True])
+async def test_status_names_the_holder_and_the_acknowledged_update_survives(tmp_path, keeps_memory):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         path = cluster.configs[0].data_directory / "etcd"
-        await cluster.stop_replica(0)
+        await cluster.stop_replica(0, keeps_memory)
         backup = shutil.copytree(path, tmp_path / "backup")
         await cluster.start_replicas(0)
-        await cluster.stop_replica(2)
+        await cluster.stop_replica(2, keeps_memory)
         trainer = await cluster.connect(cluster.trainer_ids[0])
         update_id = (await trainer.submit_update(*cluster.create_update(cluster.trainer_ids[0]))).update_id
-        await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+        await asyncio.gather(cluster.stop_replica(0, keeps_memory), cluster.stop_replica(1, keeps_memory))
         revert_directory(path, backup)
         await cluster.start_replicas(0, 2, wait=False)
         admin = await cluster.connect(cluster.admin_id, 0)

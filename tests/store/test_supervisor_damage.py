@@ -128,7 +128,9 @@ async def test_value_that_is_newer_than_the_recorded_hash_is_compared_with_the_w
         assert MemberDirectory(replica.directory).inspect() is DirectoryState.TRUSTED
 
 
-async def test_log_that_ends_before_its_database_is_suspect_and_is_replaced(cluster):
+@pytest.mark.parametrize("keeps_memory", [False, True])
+async def test_log_that_ends_before_its_database_is_suspect_and_is_replaced(cluster, keeps_memory):
+    cluster.keeps_memory = keeps_memory
     first, *_ = await cluster.start()
     await put_and_record([first])
     await asyncio.gather(*(replica.kill() for replica in cluster))

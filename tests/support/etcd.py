@@ -105,7 +105,7 @@ class SupervisedReplica:
     def is_up(self):
         return self._task is not None
 
-    async def kill(self, keeps_memory=False):
+    async def kill(self, keeps_memory=None):
         """End etcd with SIGKILL, and the supervisor. Unless `keeps_memory`, the machine loses its power too."""
         task, self._task = self._task, None
         if task is None:
@@ -116,7 +116,7 @@ class SupervisedReplica:
         task.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await task
-        if not keeps_memory:
+        if not (self._cluster.keeps_memory if keeps_memory is None else keeps_memory):
             self._run_record_path.unlink(missing_ok=True)
 
     def wipe(self):
@@ -177,6 +177,8 @@ class EtcdCluster(contextlib.AsyncExitStack):
     """Iterating yields the replicas. `get_advertised_port` may put a proxy in front of each peer port."""
 
     peer_host = "127.0.0.1"
+    keeps_memory = False
+    """The default of `kill`."""
 
     def __init__(self, directory, replica_count=3, settings=FAST_SETTINGS, get_advertised_port=None, **changes):
         super().__init__()

@@ -14,7 +14,7 @@ import struct
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
@@ -49,6 +49,10 @@ class Location(msgspec.Struct, frozen=True, array_like=True):
     segment: int
     offset: int
     size: int
+
+
+def get_record_size(location: Location) -> int:
+    return _HEADER_SIZE + location.size
 
 
 def get_segment_path(directory: Path, segment: int) -> Path:
@@ -304,6 +308,25 @@ class PayloadLog:
                 with self._index_lock:
                     self.corrupt_record_count += 1
                 self.append_envelopes([(update_id, envelope)])
+
+    def close_segments(self) -> list[tuple[int, dict[str, Location]]]:
+        """Make the next append start a segment. Return the file size and the records of each that can be deleted."""
+        with self._append_lock, self._index_lock:
+            self._active_segment = None
+            records: dict[int, dict[str, Location]] = {
+                key: {} for key in self._record_counts.keys() - self._scan_offsets
+            }
+            for name, location in self._locations.items():
+                records.get(location.segment, {})[name] = location
+        paths = ((self._get_path(segment), locations) for segment, locations in records.items())
+        return [(path.stat().st_size, locations) for path, locations in paths if path.exists()]
+
+    def move_records(self, update_ids: Collection[str]) -> bool:
+        """Append them again, so that they keep no older segment. Return False, and move none, if one is unreadable."""
+        envelopes = [(name, data) for name in update_ids if (data := self.read_envelope(name)) is not None]
+        if envelopes and len(envelopes) == len(update_ids):
+            self.append_envelopes(envelopes)
+        return len(envelopes) == len(update_ids)
 
     def delete_envelopes(self, update_ids: Iterable[str]) -> None:
         self.delete_records({name: location for name in update_ids if (location := self.find_location(name))})

@@ -9,12 +9,12 @@ Retention ends early for the oldest versions while full disks stop commits, sinc
 
 import asyncio
 import logging
-from collections import defaultdict
 from collections.abc import Callable
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason
 from volary.protocol.update import decode_envelope
+from volary.store.blobs.payload_log import get_record_size
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
@@ -67,21 +67,25 @@ class PayloadCollector:
         dead_records = {name: locations[name] for name in suspect_ids if await self._is_dead(name)}
         await asyncio.to_thread(payloads.delete_records, dead_records)
         if self._is_store_full() and self._blobs.directory.is_full():
-            await self._evict_oldest_versions()
+            await asyncio.to_thread(self._evict_oldest_versions)
 
-    async def _evict_oldest_versions(self) -> None:
-        """Delete nothing unless that can end the shortage, which may have another cause."""
-        directory, ids_by_version, size = self._blobs.directory, defaultdict[int, list[str]](list), 0
-        for update_id, version in self._outcome_versions.items():
-            if location := directory.payloads.find_location(update_id):
-                ids_by_version[version].append(update_id)
-                size += location.size
-        for version in () if directory.is_full(size) else sorted(ids_by_version):
-            logger.warning("the disks are full; deleting the updates of a retained version", extra={"version": version})
-            self.last_evicted_version = version
-            await self._blobs.delete_locally(BlobKind.UPDATE, ids_by_version[version])
-            if not directory.is_full():
-                return
+    def _evict_oldest_versions(self) -> None:
+        """Only whole segments free space. Delete none unless they end the shortage, which may have another cause."""
+        directory, versions, candidates = self._blobs.directory, self._outcome_versions, []
+        for file_size, records in directory.payloads.close_segments():
+            kept_ids = records.keys() - versions.keys()
+            freed_size = file_size - sum(get_record_size(records[name]) for name in kept_ids)
+            if freed_size > 0:
+                candidates.append(
+                    (max((versions.get(name, 0) for name in records), default=0), freed_size, records, kept_ids)
+                )
+        if directory.is_full(sum(freed_size for _, freed_size, *_ in candidates)):
+            return
+        for version, _, records, kept_ids in sorted(candidates, key=lambda item: item[0]):
+            if directory.is_full() and directory.payloads.move_records(kept_ids):
+                logger.warning("the disks are full; deleting retained updates", extra={"last_version": version})
+                self.last_evicted_version = max(self.last_evicted_version, version)
+                directory.payloads.delete_records(records)
 
     async def _is_dead(self, update_id: str) -> bool:
         envelope = await self._blobs.read_locally(BlobKind.UPDATE, update_id)

@@ -48,7 +48,7 @@ def check_mount_point(config: StoreConfig) -> None:
     path, directory = get_founding_record_path(config).with_suffix(".mount"), config.data_directory.resolve()
     with contextlib.suppress(OSError):
         saved = Path(os.fsdecode(path.read_bytes()))
-        is_bare = directory.is_relative_to(saved) and saved.is_dir() and not os.path.ismount(saved)
+        is_bare = directory.is_relative_to(saved) and not os.path.ismount(saved)
         if is_bare and saved.is_absolute() and not (get_directory_path(config) / "member").exists():
             raise InputError(
                 f"data_directory {directory} has no log, and nothing is mounted at {saved}, which held it: mount that "

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from volary.files import create_directory
 from volary.protocol.encoding import compute_hash
 from volary.store.etcd_proxy.log_mark import SLOTS_SIZE, WalOffset, decode_slots, encode_slots
 from volary.store.supervisor.gate import LastBarrier
@@ -49,11 +50,28 @@ def get_record_path(member_key: bytes) -> Path:
     return SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(member_key)[:32])
 
 
+def save_last_run(path: Path, run_id: str) -> None:
+    """`path` is beside the key, so a run that has another /dev/shm, as in a container, invalidates the record too."""
+    with contextlib.suppress(OSError):
+        path.unlink(missing_ok=True)
+        create_directory(path.parent)
+        path.write_text(run_id)
+
+
+def is_last_run(path: Path, run_id: str) -> bool:
+    with contextlib.suppress(OSError):
+        return os.access(path.parent, os.W_OK) and path.read_bytes() == run_id.encode()
+    return False
+
+
 def read_last_barrier(path: Path, run_id: str, log_end: WalOffset) -> LastBarrier | None:
-    """Return the last barrier of the run `run_id`, if its log must have reached no more than `log_end`."""
+    """Return the last barrier of the run `run_id`, if its log must have reached no more than `log_end`.
+
+    A read-only record proves nothing, since a later run could not have replaced it.
+    """
     with (
         contextlib.suppress(OSError, msgspec.DecodeError),
-        open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file,
+        open(os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file,
     ):
         if os.fstat(file.fileno()).st_uid == os.geteuid():
             data = file.read()

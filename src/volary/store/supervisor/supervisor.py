@@ -66,7 +66,14 @@ from volary.store.supervisor.process import (
     run_process,
 )
 from volary.store.supervisor.rejoin import LearnerRegistration
-from volary.store.supervisor.run_record import RunRecord, create_run_record, get_record_path, read_last_barrier
+from volary.store.supervisor.run_record import (
+    RunRecord,
+    create_run_record,
+    get_record_path,
+    is_last_run,
+    read_last_barrier,
+    save_last_run,
+)
 from volary.store.supervisor.running import RunningMember
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.voters import ClaimRemoval
@@ -129,6 +136,7 @@ class EtcdSupervisor:
         initial_roster = read_initial_roster(config.genesis_directory)
         self._cluster_name = initial_roster.chain_id + (f"-{epoch}" if epoch else "")
         self.run_record_path = get_record_path(encode_object((initial_roster, epoch, member_id)))
+        self._last_run_path = config.credentials.private_key.with_suffix(".founded") / self.run_record_path.name
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
         self.metadata = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
@@ -286,7 +294,8 @@ class EtcdSupervisor:
     async def _inspect_directory(self) -> None:
         self._is_inspected = False
         directory, self._fence.previous_barrier = self._directory, None
-        if await asyncio.to_thread(directory.inspect) is DirectoryState.TRUSTED:
+        is_trusted = await asyncio.to_thread(directory.inspect) is DirectoryState.TRUSTED
+        if is_trusted and await asyncio.to_thread(is_last_run, self._last_run_path, directory.marker.run_id):
             barrier = read_last_barrier(self.run_record_path, directory.marker.run_id, directory.get_log_end())
             self._fence.previous_barrier = barrier
         self._is_inspected = True
@@ -399,6 +408,7 @@ class EtcdSupervisor:
     @contextlib.asynccontextmanager
     async def _record_run(self) -> AsyncIterator[RunRecord | None]:
         await asyncio.to_thread(self._directory.write_checkpoint, run_id=(run_id := secrets.token_hex(16)))
+        await asyncio.to_thread(save_last_run, self._last_run_path, run_id)
         log_end = await asyncio.to_thread(self._directory.get_log_end)
         with create_run_record(self.run_record_path, run_id, log_end) as self._fence.run_record:
             if self._fence.run_record is not None:
