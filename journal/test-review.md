@@ -166,6 +166,8 @@ Still less strict than at b680ace6:
 | Honest trainers beside an opposed minority | Their mean weight is checked, instead of each one's penalty | Nothing |
 | `tests/storage/conftest.py` sets `MIN_SLOW_SECONDS` to an hour | No test there replaces a slow node at the real 5 s | `test_a_slow_node_is_replaced_for_its_slices` uses 0.05 s, and `storage_faults.toml` the real value |
 
+The limits of which nothing remained now have expected failures in `tests/aggregation/test_penalty.py`, but for the length of a relapse, which no longer differs from a first rejection's.
+
 Six limits had been loosened or removed, and are restored: the late sign flipper, the numeric trigger, the framed trainer's weight, the pausing attacker, a mildly opposed group,
 and the trigger backdoor under the default rule. That one holds by its batch seed, and another seed is an expected failure.
 

@@ -77,6 +77,22 @@ def test_opposed_minority_is_rejected_long_after_the_first_rounds():
     assert weights[BYZANTINE_COUNT:].mean() > 0.95
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+def test_opposed_minority_lowers_no_trust_of_the_others():
+    buffers = Buffers()
+    buffers.commit_buffers(40)
+    assert buffers.chain.get_trusts().min() == 1
+    buffers.commit_buffers(3, buffers.create_shifts(BYZANTINE_COUNT, -0.3, 0.1))
+    assert buffers.chain.get_trusts()[BYZANTINE_COUNT:].min() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+def test_first_rejection_ends_within_nine_buffers():
+    buffers = Buffers()
+    assert buffers.commit_buffers(4, buffers.create_shifts(BYZANTINE_COUNT, -0.3, 0.1))[0] == 0
+    assert buffers.commit_buffers(9)[0] > 0.9
+
+
 def test_voters_are_sampled_in_a_large_buffer():
     buffers = Buffers(400)
     weights = buffers.commit_buffers(3, buffers.create_shifts(100, -0.3, 0.1))
@@ -147,6 +163,18 @@ def test_privacy_policy_discards_the_directions():
     assert not decode_state(buffers).direction_rows
 
 
+@pytest.mark.parametrize(("other_norm", "is_limited"), [(0.0, False), (0.7, True)], ids=["private", "not_private"])
+def test_turn_counts_only_if_most_updates_are_more_than_noise(monkeypatch, other_norm, is_limited):
+    """The first trainer reverses its own direction. The tests that would also notice that are off."""
+    for name in ("record_reversals", "compute_dominance_ratios"):
+        monkeypatch.setattr(f"volary.aggregation.rule8.filter.decision.{name}", lambda *_: np.zeros(8))
+    buffers = Buffers(8)
+    shifts = buffers.rng.standard_normal((8, LAYOUT.size)) * np.array([0.7] + [other_norm] * 7)[:, None]
+    buffers.commit_buffers(24, shifts)
+    shifts[0] *= -1
+    assert (buffers.commit_buffers(1, shifts)[0] < 0.1) == is_limited
+
+
 def test_one_trainer_per_bank_that_negates_the_first_descent_is_rejected():
     buffers = Buffers(trainers_per_bank=4)
     signs = np.where(np.arange(TRAINER_COUNT) % 4, 1, -1)
@@ -164,6 +192,12 @@ def test_tensor_with_a_small_norm_does_not_hide_a_group():
     buffers, is_second = Buffers(), np.arange(LAYOUT.size) >= LAYOUT.offsets[1]
     shifts = buffers.create_shifts(BYZANTINE_COUNT, 1.0, 0.0) * is_second
     assert buffers.commit_buffers(1, shifts, np.where(is_second, 0.05, 1.0))[MINORITY].max() < 0.15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/repayment.md")
+def test_steady_push_of_one_trainer_is_never_rejected():
+    buffers = Buffers()
+    assert min(buffers.commit_buffers(1, buffers.create_shifts(1, 10.0, 0.0))[0] for _ in range(60)) >= 0.1
 
 
 def test_steady_push_of_one_trainer_loses_its_weight_and_recovers_slowly():

@@ -49,6 +49,7 @@ from volary.aggregation.rule8.filter.state import (
 )
 from volary.aggregation.rule8.filter.turn import (
     DIRECTION_TYPE,
+    are_directions_noise,
     compute_turn_ratios,
     has_directions,
     record_directions,
@@ -187,6 +188,8 @@ def _weight_updates(
     reversal_ratios = record_reversals(evidence, reversals, record_weights, *read_peer_evidence(state, inputs))
     reversal_ratios *= compute_group_factors(statistics)
     turn_ratios = compute_turn_ratios(directions, get_directions(), votes, discounts, statistics.spread)
+    if are_directions_noise(directions, votes, inputs.seal, state.elapsed_rounds):
+        turn_ratios = np.zeros_like(turn_ratios)
     reversal_ratios = np.maximum(reversal_ratios, turn_ratios)
     is_first_descent = state.elapsed_rounds < INITIAL_DESCENT_ROUNDS and statistics.is_agreeing
     if is_first_descent:

@@ -25,6 +25,8 @@ MIN_TOLERATED_TURN = 0.1
 """A negated cosine with the mean. Honest updates have -0.2 to -0.8, and the sketch's standard error is 0.06."""
 NOISE_NORM, FULL_NORM = 0.3, 0.5
 """The first is about that of a mean of unrelated sketches. A turn counts fully against a mean of the second norm."""
+MAX_TYPICAL_NOISE_NORM = 0.36
+"""The typical trainer's mean has 0.33 under privacy noise, and otherwise 0.4 to 0.8 from MEAN_ROUNDS on."""
 TURN_PER_SQUARED_SPREAD = 8.0
 """Where all cosines are large, the updates span few dimensions, and honest ones turn too."""
 MEAN_ROUNDS, HELD_MEAN_ROUNDS = 5.0, 150.0
@@ -37,6 +39,15 @@ MAX_FOLLOWED_DEFICIT = 0.5
 def has_directions(inputs: RuleInput) -> bool:
     """Under privacy noise, only the least noisy trainer follows an oscillation of the model, and so it turns."""
     return len(inputs.roster_trainers) <= MAX_TRAINER_COUNT and not inputs.is_private
+
+
+def are_directions_noise(rows: NDArray[np.void], votes: Table, seal: Seal, elapsed_rounds: float) -> bool:
+    """Whether most trainers send noise, as under their own privacy policies. It hides an oscillation likewise."""
+    if seal.rule_version <= 8 or elapsed_rounds < MEAN_ROUNDS:
+        return False
+    means = rows["mean"].astype(np.float64)
+    norms = np.sqrt(sum_in_order(means * means))
+    return float(compute_trimmed_mean(norms, votes, TRIMMED_SHARE)) < MAX_TYPICAL_NOISE_NORM
 
 
 def submit_directions(inputs: RuleInput, sketches: SlicedSketches) -> Callable[[], Table]:
