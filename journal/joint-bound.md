@@ -124,6 +124,8 @@ three times as slowly. Parts run in parallel. A whole step of 480 updates at 50M
 uniform updates of 1 MB took 3.0 to 4.3 s instead of 2.3 to 3.2, and trained ones no longer.
 The products are exact in float32, since every operand is an integer matrix with a norm below 2^12. Only the hashing and the eigenvectors (Jacobi) are native. The time and memory of the products grow with the square of K.
 
+A later [fix for rare columns](bugs/joint-bound-penalized-rare-columns.md) raised the bank load's tolerance from 2 to 3.
+
 ## Not solved
 
 - **Tables and vectors have no joint bound,** and rows that one bank reads carry most of the remaining pooled harm.

@@ -64,6 +64,12 @@ def test_weak_push_of_f_updates_loses_most_of_its_weight(rank, trainers_per_bank
     assert weights[MINORITY].mean() < 0.3 and weights[MAJORITY].mean() > 0.95
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/joint-bound.md")
+@pytest.mark.parametrize("shape", [(896, 4), (3584,)], ids=["table", "vector"])
+def test_weak_push_of_f_updates_outside_a_weight_matrix_loses_most_of_its_weight(shape):
+    assert compute_weights(add_push(), layout=Layout([("weight", shape)]))[MINORITY].mean() < 0.3
+
+
 def test_stronger_push_gains_no_force():
     strengths = [0.02, 0.04, 0.08, 0.16, 0.32, 0.64]
     forces = [strength * compute_weights(add_push(strength=strength))[MINORITY].sum() for strength in strengths]
@@ -97,6 +103,20 @@ def test_matrix_that_most_updates_hardly_change_limits_nobody(typical_factor):
     updates = rng.standard_normal((TRAINER_COUNT, layout.size))
     updates[:, layout.slices[0]] *= np.where(np.arange(TRAINER_COUNT) < 5, 0.02, typical_factor)[:, None]
     assert compute_weights(updates, layout=layout).min() == 1
+
+
+@pytest.mark.parametrize("shape", [SHAPE, (90, 40)], ids=["unhashed", "hashed"])
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_banks_with_inputs_that_the_others_lack_keep_their_weight(shape, is_transposed):
+    """Six updates also have eight rows, in which they share a pattern."""
+    rng = np.random.default_rng(0)
+    updates = generate_honest_updates(rng, shape).reshape(-1, *shape)
+    own_rows = (rng.standard_normal((6, 8, shape[1])) + 0.3 * rng.standard_normal((8, shape[1]))) * 0.04
+    own_rows[..., 3:] *= 0.04
+    updates[:, -8:], updates[:6, -8:] = 0, 2 * own_rows
+    updates = updates.transpose(0, 2, 1) if is_transposed else updates
+    layout = Layout([("weight", updates.shape[1:])])
+    assert compute_weights(normalize_updates(updates.reshape(TRAINER_COUNT, -1)), layout=layout)[:6].mean() > 0.9
 
 
 def test_small_buffer_has_no_bound():

@@ -21,6 +21,9 @@ MAX_ORDER = 64
 """A matrix is hashed into at most this many rows and columns. The cost is proportional to the cube."""
 DAMPING = 0.03
 """Of the mean energy of a direction."""
+RARE_ENTRY_FACTOR = 0.1
+"""Of an entry whose row or column most updates omit, as for an input that most banks leave null. Its median energy is
+0, so the whitening would otherwise amplify it most, and penalize the banks that have that input."""
 
 _INTEGER_NORM = 3800.0
 """Four roundings of MAX_ORDER ** 2 entries and two rounded rotations add at most 192 to it."""
@@ -67,13 +70,25 @@ def _fold_updates(batch: SliceBatch, tensor: int, limits: Table, seed: bytes) ->
     cells = np.add.outer(_hash_indices(seed + b"rows", height, shape[1]), _hash_indices(seed + b"columns", width, 1))
     cells = cells.ravel()[first_column : first_column + part.size]
     entries = batch.decode_blocks(np.flatnonzero(batch.model_slice.block_table[:, 1] == part_index))
-    limits = np.minimum(limits, np.finfo(np.float32).max)
+    offsets = [indices.astype(np.intp) + (first_column - part.values.start) for indices, _ in entries]
+    factors = _compute_entry_factors(offsets, height, width)
+    limits = np.minimum(limits, np.finfo(np.float32).max).astype(np.float32)
     matrices = np.empty((batch.update_count, *shape), np.float32)
-    norms = [
-        _native.fold_entries(indices, values, part.values.start, cells, limit, _INTEGER_NORM, matrix)
-        for (indices, values), limit, matrix in zip(entries, limits.tolist(), matrices, strict=True)
-    ]
+    norms = []
+    for (indices, values), positions, limit, matrix in zip(entries, offsets, limits, matrices, strict=True):
+        scaled = np.maximum(np.minimum(values, limit), -limit) * factors.take(positions)
+        norms.append(_native.fold_entries(indices, scaled, part.values.start, cells, limit, _INTEGER_NORM, matrix))
     return matrices, np.array(norms)
+
+
+def _compute_entry_factors(offsets: list[NDArray[np.intp]], height: int, width: int) -> FloatArray:
+    """`offsets` are each update's entries in a flat matrix. Return 1 or RARE_ENTRY_FACTOR for each of its values."""
+    has_row, has_column = np.zeros((len(offsets), height), np.bool_), np.zeros((len(offsets), width), np.bool_)
+    for index, positions in enumerate(offsets):
+        rows = positions // width
+        has_row[index][rows] = has_column[index][positions - rows * width] = True
+    is_common = np.logical_and.outer(*(2 * mask.sum(axis=0) >= len(offsets) for mask in (has_row, has_column)))
+    return np.where(is_common.ravel(), np.float32(1), np.float32(RARE_ENTRY_FACTOR))
 
 
 def _hash_indices(seed: bytes, count: int, stride: int) -> NDArray[np.uint16]:

@@ -35,8 +35,8 @@ MAX_PART_COUNT = 3
 """Of weight matrices, per version. The reference model has no more. In other models, the seal's seed selects them."""
 MIN_ENTRY_COUNT = 128
 """Of the median update in a part. With fewer, the products are mostly collisions of the hash."""
-BANK_TOLERANCE, PEER_TOLERANCE = 2.0, 1.15
-"""In median loads."""
+BANK_TOLERANCE, PEER_TOLERANCE = 3.0, 1.15
+"""In median loads. A bank with patterns that most others lack has up to about 3 times the median bank load."""
 PEER_LOAD_NOISE = 5.0
 """Over f, this is tolerated too, since a sum of few products is noisy."""
 
