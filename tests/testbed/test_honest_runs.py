@@ -1,9 +1,11 @@
 """Simulations without attackers, in which the rule or the reference trainer once lost accuracy."""
 
+import dataclasses
 import functools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
@@ -69,9 +71,9 @@ def generate_noisy_records(rng, row_count):
     return Dataset(numeric, channels.astype(np.uint32), labels, np.where(labels, 0, -1).astype(np.int16))
 
 
-def simulate_banks(datasets, test, **fields):
+def simulate_banks(datasets, test, schema=SCHEMA, **fields):
     settings = SimulationSettings(slow_bank_share=0.0, parameter_count=20_000, **fields)
-    workload = Workload(add_statistics(SCHEMA, datasets), datasets, test, test.select_rows(test.labels), (1,), 0)
+    workload = Workload(add_statistics(schema, datasets), datasets, test, test.select_rows(test.labels), (1,), 0)
     return run_simulation(settings, workload=workload)
 
 
@@ -81,6 +83,30 @@ def test_consortium_of_mostly_tiny_banks_does_not_get_worse_with_time():
     test = generate_noisy_records(rng, 50_000)
     result = simulate_banks(datasets, test, bank_count=7, trainers_per_bank=1, duration_seconds=3000.0)
     assert measure_decline(result) < 0.01
+
+
+def generate_wide_records(rng, row_count):
+    """Add 20 numeric columns, each of which is a weak sign of fraud."""
+    records = generate_noisy_records(rng, row_count)
+    columns = rng.standard_normal((row_count, 20), np.float32) + np.float32(0.2) * records.labels[:, None]
+    return dataclasses.replace(records, numeric=np.hstack([records.numeric, columns]))
+
+
+def measure_decline_with_few_frauds(is_evaluating):
+    rng = np.random.default_rng(0)
+    datasets, test = [generate_wide_records(rng, 15_000) for _ in range(6)], generate_wide_records(rng, 100_000)
+    schema = replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
+    fields = {"bank_count": 6, "trainers_per_bank": 1, "are_record_counts_declared": False, "duration_seconds": 600.0}
+    return measure_decline(simulate_banks(datasets, test, schema, is_evaluating=is_evaluating, **fields))
+
+
+def test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time():
+    assert measure_decline_with_few_frauds(is_evaluating=True) < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
+def test_consortium_with_few_frauds_and_no_holdout_does_not_get_worse_with_time():
+    assert measure_decline_with_few_frauds(is_evaluating=False) < 0.02
 
 
 def generate_records(rng, row_count, has_own_pattern):

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -74,15 +74,15 @@ class BatchSampler:
         self._is_supported = _find_supported_categories(dataset, self.fraud_rows)
 
     def draw_batches(
-        self, model: FraudModel, batch_count: int, defence: TriggerDefence | None = None
+        self, model: FraudModel, batch_count: int, defence: TriggerDefence | None = None, swap_probability: float = 0.0
     ) -> Iterator[Batch]:
+        """With `swap_probability`, each value is instead that of a random record of the same class."""
         prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(self._labels))
         for start in range(0, batch_count, prefetch_count):
             rows = self._draw_rows(min(prefetch_count, batch_count - start))
-            counts = self._category_counts.take(rows, axis=0)
+            records, counts, is_supported = self._select_records(rows, swap_probability)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
-            is_released = is_visible & self._is_supported.take(rows, axis=0)
-            records = self.dataset.select_rows(rows.ravel())
+            is_released = is_visible & is_supported
             if defence is not None and defence.has_triggers:
                 categories, records = records.categorical, augment_records(defence, records)
                 is_rewritten = (records.categorical != categories).reshape(counts.shape)
@@ -97,6 +97,33 @@ class BatchSampler:
 
     def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:
         return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
+
+    def _select_records(
+        self, rows: NDArray[np.uint32], swap_probability: float
+    ) -> tuple[Dataset, NDArray[np.uint8], NDArray[np.bool_]]:
+        """Also return each category's count and support, indexed [batch, position, column]."""
+        records = self.dataset.select_rows(rows.ravel())
+        counts, is_supported = self._category_counts.take(rows, axis=0), self._is_supported.take(rows, axis=0)
+        if swap_probability:
+            self._swap_values(swap_probability, (records.numeric, self.dataset.numeric))
+            self._swap_values(
+                swap_probability,
+                (records.categorical, self.dataset.categorical),
+                (counts, self._category_counts),
+                (is_supported, self._is_supported),
+            )
+        return records, counts, is_supported
+
+    def _swap_values(self, probability: float, *pairs: tuple[NDArray[Any], NDArray[Any]]) -> None:
+        """Overwrite the same random entries of each pair's batches with those of the same rows of its source."""
+        entry_count, column_count = pairs[0][0].size, pairs[0][1].shape[1]
+        indices = np.flatnonzero(self._rng.random(entry_count, np.float32) < probability)
+        positions, columns = np.divmod(indices, column_count)
+        is_fraud, rows = positions % len(self._labels) < self._fraud_count, np.empty(len(indices), np.intp)
+        for mask, class_rows in ((is_fraud, self.fraud_rows), (~is_fraud, self.legitimate_rows)):
+            rows[mask] = class_rows.take(self._rng.integers(len(class_rows), size=np.count_nonzero(mask)))
+        for batches, source in pairs:
+            batches.put(indices, source[rows, columns])
 
     def _compute_bank_offset(self) -> float:
         """Balanced batches would otherwise erase the differences between the banks' fraud rates."""
