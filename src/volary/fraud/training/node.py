@@ -25,6 +25,7 @@ from volary.fraud.training.local_data import StreamingOptimizer, get_data_proble
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
 from volary.fraud.training.parameters import ModelParameters
+from volary.fraud.training.predecessor_split import inherit_split
 from volary.fraud.training.private.gradient import PrivateSampling
 from volary.fraud.training.state_lock import lock_existing_state, lock_split
 from volary.protocol.encoding import Count
@@ -139,6 +140,8 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     trainer = Trainer(config, parameters, observer, is_jump_check_enabled=False)
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):
+        if is_warm_start:
+            inherit_split(config.state_directory, trainer.member_id)
         data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
         records = data.load()
     optimizer = LocalOptimizer(model, records.training, np.random.default_rng(), config.optimizer)
