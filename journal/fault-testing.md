@@ -137,7 +137,7 @@ stands for `replica` and `leader`, A for `aggregator`, S for `storage` and T for
 
 | `kind` | Targets | Action | Observed effect |
 |---|---|---|---|
-| `kill` | R A T S | SIGKILL of the node and its children, then a restart | The exit code |
+| `kill` | R A T S | SIGKILL of the node and its children, then a restart. If it hits every replica, their records in shared memory are deleted, as by a power loss | The exit code |
 | `pause` | R A T S | SIGSTOP, then SIGCONT | Process state T |
 | `kill_mid_step`, `pause_mid_step` | R A S | The same between receiving a sealed buffer and having its result. With storage nodes, a replica stops within 0.1 s of passing the buffer to its driver, so not in the later rounds | A step in progress |
 | `clock_skew` | R A T S | A restart with Python's wall clock off by 30 s, an hour or a day. etcd and TLS keep the true time | The time in its log |

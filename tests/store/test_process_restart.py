@@ -149,7 +149,7 @@ async def test_restart_after_the_fence_timeout_waits(tmp_path):
 @pytest.fixture
 def record_path(tmp_path, monkeypatch):
     monkeypatch.setattr(run_record, "SHARED_MEMORY_DIRECTORY", tmp_path)
-    return run_record.get_record_path(b"member")
+    return run_record.get_record_path(None, 0, "member")
 
 
 def test_record_holds_only_for_its_run_and_its_boot(record_path, tmp_path, monkeypatch):

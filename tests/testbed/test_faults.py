@@ -88,6 +88,15 @@ def test_promises_hold_under_faults_of_storage_nodes(tmp_path):
     assert report["merged_count"] > 0
 
 
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
+@pytest.mark.timeout(300)
+def test_kill_of_every_replica_is_a_power_loss(tmp_path):
+    fault = {"at_seconds": 3, "kind": "kill", "target": "replica", "count": 3, "duration_seconds": 1}
+    scenario = {key: value for key, value in SCENARIO.items() if key != "links"} | {"duration_seconds": 15}
+    report = read_report(tmp_path, run_testbed(tmp_path, msgspec.toml.encode(scenario | {"faults": [fault]}).decode()))
+    assert report["faults"][0]["evidence"] == 3 * ["exit code -9, and its record in shared memory was deleted"]
+
+
 def test_storage_scenario_has_every_kind_that_applies():
     scenario = load_config(ROOT / "scenarios/storage_faults.toml", Scenario)
     expected_kinds = {kind for kind, targets in TARGETS_BY_KIND.items() if Target.STORAGE in targets}

@@ -12,7 +12,8 @@ from pathlib import Path
 import msgspec
 
 from volary.files import create_directory
-from volary.protocol.encoding import compute_hash
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.roster import Signed
 from volary.store.etcd_proxy.log_mark import SLOTS_SIZE, WalOffset, decode_slots, encode_slots
 from volary.store.supervisor.gate import LastBarrier
 
@@ -45,9 +46,9 @@ class RunRecord:
         os.pwrite(self.descriptor, data.ljust(_SIZE - SLOTS_SIZE), SLOTS_SIZE)
 
 
-def get_record_path(member_key: bytes) -> Path:
-    """`member_key` identifies the member among those of all stores."""
-    return SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(member_key)[:32])
+def get_record_path(initial_roster: Signed, epoch: int, member_id: str) -> Path:
+    """The arguments identify the member among those of all stores."""
+    return SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(encode_object((initial_roster, epoch, member_id)))[:32])
 
 
 def save_last_run(path: Path, run_id: str) -> None:

@@ -135,7 +135,7 @@ class EtcdSupervisor:
         self._announced_ids = announced_ids
         initial_roster = read_initial_roster(config.genesis_directory)
         self._cluster_name = initial_roster.chain_id + (f"-{epoch}" if epoch else "")
-        self.run_record_path = get_record_path(encode_object((initial_roster, epoch, member_id)))
+        self.run_record_path = get_record_path(initial_roster, epoch, member_id)
         self._last_run_path = config.credentials.private_key.with_suffix(".founded") / self.run_record_path.name
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None

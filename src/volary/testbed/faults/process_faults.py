@@ -8,7 +8,9 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from volary.identity.genesis import read_initial_roster
 from volary.protocol.roster import Role
+from volary.store.supervisor.run_record import get_record_path
 from volary.testbed.faults import behaviors, dishonest_trainer
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.scenario.faults import Kind, Target
@@ -93,9 +95,21 @@ async def kill_node(fault: Fault) -> str:
     await fault.node.kill_process()
     if (exit_code := fault.node.exit_events[-1].exit_code) != -signal.SIGKILL:
         raise FaultError(f"the exit code is {exit_code}, expected {-signal.SIGKILL}")
+    evidence = f"exit code {exit_code}"
+    if fault.node.role is Role.REPLICA and fault.spec.count == fault.cluster.scenario.store.replica_count:
+        evidence += _delete_run_record(fault)
     await fault.wait_for_end()
     fault.node.start_process()
-    return f"exit code {exit_code}"
+    return evidence
+
+
+def _delete_run_record(fault: Fault) -> str:
+    """Killing every replica stands for a power loss, so each must pass the start gate."""
+    initial_roster = read_initial_roster(fault.cluster.consortium.genesis_directory)
+    with contextlib.suppress(FileNotFoundError):
+        get_record_path(initial_roster, 0, fault.node.member_id).unlink()
+        return ", and its record in shared memory was deleted"
+    return ""
 
 
 async def pause_node(fault: Fault) -> str:
