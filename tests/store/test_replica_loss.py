@@ -139,14 +139,14 @@ async def test_audit_waits_for_the_first_inventory_until_its_timeout(tmp_path, m
             patch.setattr("volary.operations.durability.INVENTORY_TIMEOUT_SECONDS", 0.0)
             [problem] = await find_durability_problems(admin)
         assert (problem.code, problem.is_failure) == ("under_replicated", True)
-        get_status = admin.get_status
+        list_statuses = admin.list_statuses
 
-        async def get_status_and_update_inventory():
-            status = await get_status()
+        async def list_statuses_and_update_inventory(timeout):
+            statuses = await list_statuses(timeout)
             await update_inventory(cluster.replicas[0].inventory_checker)
-            return status
+            return statuses
 
-        monkeypatch.setattr(admin, "get_status", get_status_and_update_inventory)
+        monkeypatch.setattr(admin, "list_statuses", list_statuses_and_update_inventory)
         assert await find_durability_problems(admin) == []
 
 
