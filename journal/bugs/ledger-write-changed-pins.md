@@ -26,4 +26,5 @@ Requiring K readable payloads would delay or reject a whole buffer for each lost
 Commands of 0.8.0 cannot pin or roll back after the switch.
 
 **Tests.** `tests/store/test_admin_signatures.py`, and `test_payload_that_a_replica_declares_lost_is_merged` in `tests/store/test_faulty_ledger_writer.py`, which also has the two open cases.
-The interleaving test now also allows an amendment that only removes marks, which some of its schedules make after a late upload.
+The interleaving test now also allows an amendment that only removes marks of payloads that a replica has, which some of its schedules make after a late upload.
+It has no signatures, so `test_admin_signatures.py` shows that the comparisons of the roster and the rule version are necessary.

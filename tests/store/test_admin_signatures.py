@@ -1,6 +1,7 @@
 """A replica that writes to the ledger can neither change the pins nor roll back without an admin's signature."""
 
 import asyncio
+import itertools
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -18,21 +19,25 @@ from volary.protocol.admin_changes import MAX_ROLLBACK_DELAY, PinList, RollbackA
 from volary.protocol.chain import Rollback
 from volary.protocol.encoding import encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
-from volary.protocol.messages import RollbackRequest
+from volary.protocol.messages import RollbackRequest, UpdateState
 from volary.protocol.roster import Role
+from volary.store.commit import scheduler
 from volary.store.ledger import admin_verifier
 from volary.store.ledger.admin_verifier import AdminProof, encode_pin_values
+from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import (
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
     PINS_KEY,
     ROLLBACK_PREFIX,
+    ROSTER_KEY,
     RULE_VERSION_KEY,
     SEAL_KEY,
     Control,
     encode_versioned,
 )
 from volary.store.metadata.interface import Transaction
+from volary.store.quorum.chain_verifier import ChainVerifier
 
 pytestmark = pytest.mark.integration
 
@@ -166,6 +171,107 @@ async def test_rollback_is_signed_only_with_an_unused_approval(cluster, monkeypa
         with pytest.raises(UnavailableError, match="approv"):
             await replica.chain_verifier.verify_buffer(view.get_sealed_buffer())
     assert view.control.rollbacks == ({3: 2, 4: 2} if fault in ("none", "other admin") else {3: 2})
+
+
+def test_merged_pin_lists_have_every_change_in_any_order():
+    base = PinList(0, 4, (1, 2, 5), ((7, 1), (5, 1)))
+    lists = [base.create_successor(*change) for change in ((3, True), (7, True), (2, False), (5, False))]
+    for first, *others in itertools.permutations(lists):
+        for other in (*others, first):
+            first = first.merge_changes(other)
+        assert first == PinList(0, 5, (1, 3, 7), ((2, 1), (5, 2), (7, 1)))
+
+
+async def test_list_of_a_failed_command_does_not_replace_the_confirmed_one(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions(3)
+        await cluster.replicas[2].ledger.refresh()
+        await cluster.stop_replica(2)
+        admin = await cluster.connect(cluster.admin_id, 1)
+        await admin.pin_version(2)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Ledger, "_write", AsyncMock(return_value=False))  # No replica writes its list back.
+            failed = PinList(0, 1, (1,))
+            proof = create_proof(cluster, sign_as_admin(cluster, failed))
+            await write_values(cluster.replicas[0], encode_pin_values(failed, proof))
+            await cluster.start_replicas(2)
+            assert (await cluster.replicas[2].ledger.refresh()).pins == (1,)
+        expected = PinList(0, 1, (1, 2))
+        await wait_until(lambda: all(replica.ledger.pin_list == expected for replica in cluster.replicas.values()))
+        await admin.pin_version(3)
+        assert (await admin.get_state()).pins == (1, 2, 3)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+async def test_rollback_that_the_previous_release_seals_does_not_stop_commits(cluster, monkeypatch, is_repeated):
+    monkeypatch.setattr(scheduler, "STEP_STAGGER_SECONDS", 600 if is_repeated else 0)
+    replica, client = cluster.replicas[0], await cluster.connect(trainer := cluster.trainer_ids[0])
+    update_id = (await client.submit_update(*cluster.create_update(trainer, 3, 2))).update_id
+    rollback = Rollback(1, cluster.head.manifest.record_hash, cluster.head.head.hash, cluster.admin_id)
+    seal = replace(replica.ledger.view.seal, version=3, cut=CUT_AT_OWN_REVISION, rollback=rollback, rule_version=8)
+    control = Control(rollback_pairs=((3, 1),))
+    await write_values(replica, {SEAL_KEY: encode_versioned(seal), CONTROL_KEY: encode_object(control)})
+    if is_repeated:
+        assert await roll_back(cluster, 1) == 3
+        assert replica.ledger.view.control.rollbacks == {3: 1}
+    else:
+        await wait_until(lambda: replica.ledger.view.head.version == 3)
+        assert (await client.poll_head(2)).manifest.rollback is None
+        [entry] = (await replica._metadata.read([CONTROL_KEY])).entries
+        assert entry.value == encode_object(Control())
+        for other in cluster.trainer_ids[1 : replica.ledger.view.parameters.buffer_size]:
+            await (await cluster.connect(other)).submit_update(*cluster.create_update(other, 3, 3))
+        await client.poll_head(3, 30)
+        assert (await client.get_outcome(update_id)).state is UpdateState.MERGED
+
+
+async def write_approved_pair(cluster, version, restored_version):
+    approval = sign_as_admin(cluster, RollbackApproval(restored_version, 0))
+    control = Control(rollback_pairs=((version, restored_version),))
+    values = {CONTROL_KEY: encode_object(control), f"{ROLLBACK_PREFIX}{version}": create_proof(cluster, approval)}
+    await write_values(cluster.replicas[0], values)
+
+
+async def test_approval_holds_only_for_the_next_version(cluster):
+    for pair in ((1, 0), (2, 1), (2, 77), (3, 77), (4, 1)):
+        await write_approved_pair(cluster, *pair)
+        assert (await cluster.replicas[0].ledger.refresh()).control.rollbacks == {}
+    assert await roll_back(cluster, 1) == 3
+
+
+async def test_rollback_is_removed_once_its_manifest_refutes_it(cluster, monkeypatch):
+    """As at a replica that was stopped while the version was committed."""
+    with monkeypatch.context() as patch:
+        patch.setattr(ChainVerifier, "has_rollback", lambda *_: None)
+        await write_approved_pair(cluster, 2, 0)
+        assert (await cluster.replicas[0].ledger.refresh()).control.rollbacks == {2: 0}
+        await cluster.stop_replica(0)
+        await cluster.start_replicas(0)
+    ledger = cluster.replicas[0].ledger
+    await wait_until(lambda: not ledger.view.control.rollbacks)
+    assert await roll_back(cluster, 1) == 3
+    await wait_until(lambda: not ledger._admin_verifier.verified.unconfirmed_pairs)
+    assert ledger.view.control.rollbacks == {3: 1}
+
+
+@pytest.mark.parametrize("key", [ROSTER_KEY, RULE_VERSION_KEY])
+@pytest.mark.parametrize("is_pin", [False, True])
+async def test_change_is_not_written_after_a_write_that_may_outdate_its_proof(cluster, monkeypatch, key, is_pin):
+    """The other replicas would ignore an unsigned change after the switch, or a proof with an earlier roster."""
+    replica = cluster.replicas[0]
+    ledger, write = replica.ledger, replica.ledger._write
+
+    async def write_after_change(*arguments):
+        [entry] = [entry for entry in ledger.view.get_content().entries if entry.key == key]
+        await write_values(replica, {key: entry.value})
+        return await write(*arguments)
+
+    monkeypatch.setattr(ledger, "_write", write_after_change)
+    if is_pin:
+        assert not await ledger.change_pin(1, True, sign_as_admin(cluster, ledger.pin_list.create_successor(1, True)))
+    else:
+        rollback, approval = Rollback(1, "", "", cluster.admin_id), sign_as_admin(cluster, RollbackApproval(1, 2))
+        assert not await ledger.seal_rollback(rollback, bytes(32), ledger.view.seal.rule_version, 0.0, approval)
 
 
 async def test_number_of_a_rollback_is_near_the_head(cluster, monkeypatch):

@@ -263,6 +263,7 @@ async def test_payload_that_a_replica_declares_lost_is_merged(cluster, adversary
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a destroyed payload counts towards K")
 async def test_invented_updates_do_not_fill_a_buffer(cluster, adversary, monkeypatch):
+    adversary.replace_method("scheduler._is_due", lambda *_: False)
     monkeypatch.setattr(payload_repair, "REUPLOAD_GRACE_SECONDS", 0.5)
     client = await cluster.connect(trainer := cluster.trainer_ids[3])
     update_id = (await client.submit_update(*cluster.create_update(trainer, 1, 1))).update_id

@@ -29,6 +29,8 @@ REDUNDANT_COMPARISONS = [
     ("rollback", "evaluation"),
     ("pins", "evaluation"),
 ]
+# The schedules have no admin's signature. test_admin_signatures.py shows that each of these is necessary.
+PROOF_COMPARISONS = [("pins", "roster"), ("pins", "rule_version"), ("rollback", "rule_version")]
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +61,8 @@ def test_a_seed_determines_its_schedule(workers, results):
 
 
 def test_every_comparison_is_listed_and_redundant_ones_never_decide(results):
-    assert set().union(*(result.comparisons for result in results)) == {*NECESSARY_COMPARISONS, *REDUNDANT_COMPARISONS}
+    expected = {*NECESSARY_COMPARISONS, *REDUNDANT_COMPARISONS, *PROOF_COMPARISONS}
+    assert set().union(*(result.comparisons for result in results)) == expected
     assert set().union(*(result.decisive_comparisons for result in results)).isdisjoint(REDUNDANT_COMPARISONS)
 
 

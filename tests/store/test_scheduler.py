@@ -46,6 +46,7 @@ async def test_rule_version_rises_once_a_majority_is_upgraded(
         max_rule_version=seal_rule_version,
         roster=SimpleNamespace(requires_certificates=False),
         control=Control(),
+        has_unsigned_rollback=False,
         is_sealed=is_sealed,
         can_seal=lambda: not is_sealed,
     )
@@ -65,6 +66,7 @@ def create_signer(rank, state="ready"):
         roster=SimpleNamespace(requires_certificates=True),
         max_rule_version=RULE_VERSION,
         control=Control(),
+        has_unsigned_rollback=False,
         is_sealed=True,
         can_seal=lambda: False,
     )

@@ -12,7 +12,10 @@ _MAX_UNPINNED_VERSION_COUNT = 256
 
 
 class PinList(msgspec.Struct, frozen=True, tag=True):
-    """It replaces any list of its epoch that has a lower `number`. No admin has signed the one with number 0."""
+    """It replaces any list of its epoch that has a lower `number`. No admin has signed the one with number 0.
+
+    A command that has failed has also signed one, so several lists can have the same number.
+    """
 
     epoch: int
     number: Count = 0
@@ -28,6 +31,17 @@ class PinList(msgspec.Struct, frozen=True, tag=True):
             counts[version] = counts.pop(version, 0) + 1
         unpin_counts = tuple(counts.items())[-_MAX_UNPINNED_VERSION_COUNT:]
         return replace(self, number=self.number + 1, pins=tuple(sorted(pins)), unpin_counts=unpin_counts)
+
+    def merge_changes(self, other: "PinList") -> "PinList":
+        """Return the list with the changes of both, which have the same number. The order of merges has no effect."""
+        own_counts, other_counts = dict(self.unpin_counts), dict(other.unpin_counts)
+        pins = {*self.pins} & {*other.pins}
+        pins.update(pin for pin in self.pins if own_counts.get(pin, 0) >= other_counts.get(pin, 0))
+        pins.update(pin for pin in other.pins if other_counts.get(pin, 0) >= own_counts.get(pin, 0))
+        counts = self.unpin_counts
+        if counts != other.unpin_counts:
+            counts = tuple(dict(sorted((*counts, *other.unpin_counts))).items())
+        return replace(self, pins=tuple(sorted(pins)), unpin_counts=counts)
 
 
 class RollbackApproval(msgspec.Struct, frozen=True, tag=True):

@@ -127,6 +127,11 @@ class InvariantChecker:
         expected = msgspec.structs.replace(self.seal, unavailable_ids=(*kept_ids, *added_ids))
         self.require(seal == expected, "an amendment only adds, or only removes, marks of the current seal")
         self.require(self.destroyed_ids.issuperset(added_ids), "only a destroyed payload is given up")
+        removed_ids = set(self.seal.unavailable_ids) - set(seal.unavailable_ids)
+        self.require(added_ids or removed_ids, "an amendment changes the marks")
+        for name in removed_ids:
+            has_copy = any(name in disk.blobs[BlobKind.UPDATE] for disk in self.disks)
+            self.require(has_copy, "a mark is removed only if a replica has the payload")
         self.seal = seal
 
     def _check_commit(self, _, value, revision):

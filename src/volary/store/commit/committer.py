@@ -108,6 +108,13 @@ class Committer:
             )
         return self._ledger.view.get_sealed_buffer()
 
+    async def withdraw_rollback(self) -> None:
+        """As `Ledger.withdraw_rollback`."""
+        rule_version = require_rule_version(self._ledger.view, self._list_health())
+        seed, delta_byte_budget = secrets.token_bytes(32), self._pacing.get_delta_byte_budget()
+        if await self._ledger.withdraw_rollback(seed, delta_byte_budget, rule_version, time.time()):
+            logger.warning("withdrew a rollback that was sealed without the admin's signature")
+
     async def close(self) -> None:
         await self._commits.close()
         await self._steps.close()

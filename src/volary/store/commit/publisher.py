@@ -92,10 +92,10 @@ class Publisher:
 
     async def _update_publication(self) -> None:
         head, view_time = self._ledger.view.get_head(), self._ledger.view_time
-        if self.publication is None or self.publication.head != head:
+        rollback_version = self._ledger.view.control.get_rollback_version(head.version)
+        if (old := self.publication) is None or (old.head, old.statement.rollback_version) != (head, rollback_version):
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
             await self._chain.catch_up()
-            rollback_version = self._ledger.view.control.get_rollback_version(head.version)
             outcomes = self.outcome_trees.get_tree(head.version)
             statement = HeadStatement(head.epoch, head.version, head.hash, rollback_version, outcome_root=outcomes.root)
             [manifest] = self._chain.get_manifests(head.version, head.version)

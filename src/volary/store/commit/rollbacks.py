@@ -63,7 +63,7 @@ class Rollbacks:
             raise RefusalError(Reason.BAD_REQUEST, message)
         view.check_not_lost(request.version)
         self.archive.check_retained(request.version)
-        if view.is_sealed and view.seal.rollback:
+        if view.is_sealed and view.seal.version in view.control.rollbacks:
             raise UnavailableError("another rollback is in progress")
 
     async def _describe_rollback(self, version: int, admin_id: str) -> Rollback:

@@ -57,7 +57,11 @@ class CommitScheduler:
         if rule_version is None or not view.is_sealed or view.control.is_halted:
             return
         seal, is_due = view.seal, self._is_due("step", STEP_STAGGER_SECONDS)
-        if seal.rule_version != rule_version:
+        if view.has_unsigned_rollback:
+            # The delay lets the admin's retry at this release replace the seal with a signed one.
+            if self._is_due("step", STEP_STAGGER_SECONDS, 1):
+                await self._committer.withdraw_rollback()
+        elif seal.rule_version != rule_version:
             if is_due and (seal.rule_version < rule_version or self._get_age("step") >= FOREIGN_RULE_TIMEOUT):
                 await self._ledger.replace_rule_version(seal, rule_version)
         elif not view.roster.requires_certificates:

@@ -1,8 +1,9 @@
 """Decides which of the ledger's pins and rollbacks this replica uses. Any replica can write to the ledger.
 
-Invariant: once the ledger has SIGNING_RULE_VERSION, the pins change only to an admin's list with a higher number, no
-rollback is removed, and each new one has an admin's unused approval. The admin is listed in a roster that this replica
-has not seen superseded. That holds across a restart. A replica without a saved state starts from the ledger's.
+Invariant: once the ledger has SIGNING_RULE_VERSION, the pins change only to an admin's list with a higher number, or
+by a merge with one of the same number. Each new rollback has an admin's unused approval, and is removed only if the
+chain refutes it. The admin is listed in a roster that this replica has not seen superseded. That holds across a
+restart. A replica without a saved state starts from the ledger's.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import dataclasses
 import logging
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -25,12 +26,14 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError, Unavail
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.ledger.view import (
     CONTROL_KEY,
+    HEAD_KEY,
     PIN_LIST_KEY,
     PINS_KEY,
     ROLLBACK_PREFIX,
     UNPINS_KEY,
     Control,
     LedgerView,
+    decode_head,
 )
 from volary.store.metadata.interface import ReadResult
 
@@ -46,6 +49,8 @@ class AdminProof(msgspec.Struct, frozen=True):
     signed: Signed
     roster_hash: Hash
     """The ledger's roster at the time of the write."""
+    merged_lists: Annotated[tuple[Signed, ...], msgspec.Meta(max_length=64)] = ()
+    """Other pin lists with the number of `signed`."""
 
 
 class VerifiedChanges(msgspec.Struct, frozen=True):
@@ -56,6 +61,8 @@ class VerifiedChanges(msgspec.Struct, frozen=True):
     """The signer of the last rollback, if this replica has checked it."""
     min_roster_number: int = 0
     requires_signatures: bool = False
+    unconfirmed_pairs: tuple[tuple[int, int], ...] = ()
+    """The approved rollbacks that have not been compared with their manifests yet."""
 
 
 def encode_pin_values(pin_list: PinList, proof: bytes) -> dict[str, bytes]:
@@ -66,9 +73,18 @@ def encode_pin_values(pin_list: PinList, proof: bytes) -> dict[str, bytes]:
 
 class AdminVerifier:
     def __init__(
-        self, path: Path, epoch: int, verifier: Verifier, read_roster: Callable[[str], Awaitable[Roster]]
+        self,
+        path: Path,
+        epoch: int,
+        verifier: Verifier,
+        read_roster: Callable[[str], Awaitable[Roster]],
+        has_rollback: Callable[[int, int], bool | None],
     ) -> None:
-        """`read_roster` raises IntegrityError for a roster that the store has not committed."""
+        """`read_roster` raises IntegrityError for a roster that the store has not committed.
+
+        `has_rollback` is as in `ChainVerifier`.
+        """
+        self._has_rollback = has_rollback
         self._path = path
         self._verifier = verifier
         self._read_roster = read_roster
@@ -76,15 +92,19 @@ class AdminVerifier:
         self.verified = self._saved = decode_object(data, VerifiedChanges) if data else VerifiedChanges(PinList(epoch))
         self.invalid_pin_keys: set[str] = set()
         """The view holds the verified values instead of the ledger's."""
+        self.has_removed_rollback = False
+        """The view keeps it until the next write of CONTROL_KEY."""
 
-    async def filter_changes(self, changes: ReadResult) -> ReadResult:
-        """Return `changes` with the verified pins and rollbacks in place of the ledger's."""
+    async def filter_changes(self, changes: ReadResult, head_version: int) -> ReadResult:
+        """Return `changes` with the verified pins and rollbacks. `head_version` is the view's before them."""
         values = {entry.key: entry.value for entry in changes.entries}
         if values.keys().isdisjoint((PINS_KEY, UNPINS_KEY, PIN_LIST_KEY, CONTROL_KEY)):
             return changes
         values |= await self._filter_pins(values)
         if CONTROL_KEY in values and self.verified.requires_signatures:
-            values[CONTROL_KEY] = await self._filter_control(values)
+            head_versions = [decode_head(entry).version for entry in changes.entries if entry.key == HEAD_KEY]
+            values[CONTROL_KEY] = await self._filter_control(values, max([head_version, *head_versions]))
+            self.has_removed_rollback = False
         entries = [dataclasses.replace(entry, value=values[entry.key]) for entry in changes.entries]
         return ReadResult(changes.revision, entries)
 
@@ -106,6 +126,16 @@ class AdminVerifier:
                 await asyncio.to_thread(write_checksummed_file, self._path, encode_object(verified))
             except OSError as error:  # An unpin must be able to free a full disk.
                 logger.warning("cannot save the verified pins", extra={"path": self._path, "error": str(error)})
+
+    def remove_refuted_rollbacks(self) -> None:
+        verified = self.verified
+        verdicts = {pair: self._has_rollback(*pair) for pair in verified.unconfirmed_pairs}
+        pairs = tuple(pair for pair in verified.rollback_pairs if verdicts.get(pair) is not False)
+        if pairs != verified.rollback_pairs:
+            logger.error("the chain refutes the ledger's rollbacks %s", set(verified.rollback_pairs) - set(pairs))
+            self.has_removed_rollback = True
+        unconfirmed_pairs = tuple(pair for pair, verdict in verdicts.items() if verdict is None)
+        self.verified = replace(verified, rollback_pairs=pairs, unconfirmed_pairs=unconfirmed_pairs)
 
     def create_pin_proof(self, signed: Signed | None, expected: PinList, view: LedgerView) -> bytes:
         """Return the value of PIN_LIST_KEY for the change to `expected`."""
@@ -149,10 +179,8 @@ class AdminVerifier:
             raise SignatureError(f"roster {roster.number} does not list this certificate of {signer.member_id}")
         return body, signer.member_id
 
-    async def _verify_proof(self, data: bytes, body_type: type[T]) -> tuple[T, str]:
-        if not data:
-            raise IntegrityError("no admin has signed it")
-        proof, min_number = decode_object(data, AdminProof), self.verified.min_roster_number
+    async def _verify_proof(self, proof: AdminProof, body_type: type[T]) -> tuple[T, str]:
+        min_number = self.verified.min_roster_number
         if not self.verified.requires_signatures:  # The walk to an old roster would delay a first start.
             body, signer = self._verifier.verify(proof.signed, body_type, Role.ADMIN)
             return body, signer.member_id
@@ -164,13 +192,7 @@ class AdminVerifier:
         """Return the values that replace the ledger's."""
         if PINS_KEY in values and (proof := values.get(PIN_LIST_KEY, b"")) not in (b"", self.verified.pin_proof):
             try:
-                (pin_list, _), current = await self._verify_proof(proof, PinList), self.verified.pin_list
-                if pin_list.epoch != current.epoch or pin_list.number <= current.number:
-                    raise IntegrityError(
-                        f"it has number {pin_list.number} in epoch {pin_list.epoch}, expected more than "
-                        f"{current.number} in epoch {current.epoch}"
-                    )
-                self.verified = replace(self.verified, pin_list=pin_list, pin_proof=proof)
+                await self._accept_pin_list(proof)
             except IntegrityError as error:
                 logger.error("the ledger's pin list is invalid: %s", error)
         if not (self.verified.requires_signatures or self.verified.pin_proof):
@@ -180,18 +202,51 @@ class AdminVerifier:
         self.invalid_pin_keys |= {key for key, value in expected.items() if values.get(key, value) != value}
         return expected
 
-    async def _filter_control(self, values: Mapping[str, bytes]) -> bytes:
+    async def _accept_pin_list(self, data: bytes) -> None:
+        """Of several lists with one number, any may be the confirmed one, so the changes of all take effect."""
+        proof = decode_object(data, AdminProof)
+        pin_list, _ = await self._verify_proof(proof, PinList)
+        for signed in proof.merged_lists:
+            other, _ = await self._verify_proof(AdminProof(signed, proof.roster_hash), PinList)
+            if (other.epoch, other.number) != (pin_list.epoch, pin_list.number):
+                raise IntegrityError(f"it merges list {other.number} into list {pin_list.number}")
+            pin_list = pin_list.merge_changes(other)
+        current, min_number = self.verified.pin_list, max(1, self.verified.pin_list.number)
+        if pin_list.epoch != current.epoch or pin_list.number < min_number:
+            raise IntegrityError(
+                f"it has number {pin_list.number} in epoch {pin_list.epoch}, expected at least "
+                f"{min_number} in epoch {current.epoch}"
+            )
+        if pin_list.number == current.number and (merged := current.merge_changes(pin_list)) != pin_list:
+            if merged == current:
+                return
+            own_proof = decode_object(self.verified.pin_proof, AdminProof)
+            lists = (*proof.merged_lists, own_proof.signed, *own_proof.merged_lists)
+            lists = tuple({signed.body: signed for signed in lists}.values())
+            pin_list, data = merged, encode_object(replace(proof, merged_lists=lists))
+        self.verified = replace(self.verified, pin_list=pin_list, pin_proof=data)
+
+    async def _filter_control(self, values: Mapping[str, bytes], head_version: int) -> bytes:
         control = decode_object(values[CONTROL_KEY], Control)
         for version, restored_version in sorted(set(control.rollback_pairs) - set(self.verified.rollback_pairs)):
             try:
-                proof = values.get(f"{ROLLBACK_PREFIX}{version}", b"")
-                approval, admin_id = await self._verify_proof(proof, RollbackApproval)
+                if not (data := values.get(f"{ROLLBACK_PREFIX}{version}")):
+                    raise IntegrityError("no admin has signed it")
+                if not max(restored_version, self.verified.pin_list.epoch) < version <= head_version + 1:
+                    raise IntegrityError(f"it cannot restore version {restored_version} at head {head_version}")
+                if self._has_rollback(version, restored_version) is False:
+                    raise IntegrityError(f"the committed version does not restore version {restored_version}")
+                approval, admin_id = await self._verify_proof(decode_object(data, AdminProof), RollbackApproval)
                 self._check_approval(approval, version, restored_version)
             except IntegrityError as error:
                 logger.error("the ledger's rollback in version %d is invalid: %s", version, error)
                 break
-            pairs = (*self.verified.rollback_pairs, (version, restored_version))
-            self.verified = replace(self.verified, rollback_pairs=pairs, last_admin_id=admin_id)
+            self.verified = replace(
+                self.verified,
+                rollback_pairs=(*self.verified.rollback_pairs, (version, restored_version)),
+                unconfirmed_pairs=(*self.verified.unconfirmed_pairs, (version, restored_version)),
+                last_admin_id=admin_id,
+            )
         if control.rollback_pairs == self.verified.rollback_pairs:
             return values[CONTROL_KEY]
         return encode_object(replace(control, rollback_pairs=self.verified.rollback_pairs))

@@ -71,6 +71,8 @@ WATCH_DELAY_SECONDS = 0.25
 """How long the watch may take to deliver a write, before all keys are scanned instead."""
 _MAX_READ_GAP_SECONDS = 2.0
 """A longer time between two reads means that the replica had lost its quorum, unless it is the only replica."""
+_PROOF_KEYS = ROSTER_KEY, RULE_VERSION_KEY
+"""They decide whether a pin or a rollback needs an admin's signature, and whose."""
 
 logger = logging.getLogger(__name__)
 
@@ -102,8 +104,6 @@ class Ledger:
         self._evaluation_verifier = evaluation_verifier
         self._roster_verifier = roster_verifier
         self._admin_verifier = admin_verifier
-        self._proof_keys = (ROSTER_KEY, RULE_VERSION_KEY) if admin_verifier else ()
-        """They decide whether a pin or a rollback needs an admin's signature, and whose."""
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
         self._local_reads = Batcher(self._read_local_changes, concurrency=1, max_batch_size=2**31)
         self._view_lock = asyncio.Lock()
@@ -231,7 +231,7 @@ class Ledger:
             hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
             rosters = {name: await self._load_roster(name) for name in hashes}
             if self._admin_verifier is not None:
-                changes = await self._admin_verifier.filter_changes(changes)
+                changes = await self._admin_verifier.filter_changes(changes, view.head.version)
             if verifier := self._evaluation_verifier:
                 view.apply_changes(await verifier.filter_changes(changes), rosters)
                 verifier.observe_view(view)
@@ -360,15 +360,26 @@ class Ledger:
         seal = msgspec.structs.replace(self._create_seal(seed, 0, rule_version, unix_time), rollback=rollback)
         pairs = (*view.control.rollback_pairs, (seal.version, rollback.version))
         puts = self._create_rule_version_puts(seal)
-        keys = HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY, *self._proof_keys
         if self._admin_verifier and self.pin_list:
             proof = self._admin_verifier.create_rollback_proof(approval, rollback, view)
             puts.append((f"{ROLLBACK_PREFIX}{seal.version}", proof))
         return await self._write(
-            view.require_unchanged(*dict.fromkeys(keys)),
+            view.require_unchanged(HEAD_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY, *_PROOF_KEYS),
             (SEAL_KEY, encode_versioned(seal)),
             (CONTROL_KEY, encode_object(msgspec.structs.replace(view.control, rollback_pairs=pairs))),
             *puts,
+        )
+
+    async def withdraw_rollback(self, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float) -> bool:
+        """Replace the seal of an unsigned rollback with that of an empty version. The pending updates stay pending."""
+        view = self.view
+        if not view.has_unsigned_rollback or view.control.is_halted:
+            return False
+        seal = self._create_seal(seed, delta_byte_budget, rule_version, unix_time)
+        return await self._write(
+            view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY),
+            (SEAL_KEY, encode_versioned(msgspec.structs.replace(seal, cut=view.head.cut))),
+            (CONTROL_KEY, encode_object(view.control)),
         )
 
     def _create_rule_version_puts(self, seal: Seal) -> list[tuple[str, bytes]]:
@@ -467,9 +478,7 @@ class Ledger:
         pin_list, proof = current.create_successor(version, is_pinned), b""
         if self._admin_verifier and self.pin_list:
             proof = self._admin_verifier.create_pin_proof(signed, pin_list, view)
-        return await self._write_pinned(
-            [*encode_pin_values(pin_list, proof).items()], max_head_version, *self._proof_keys
-        )
+        return await self._write_pinned([*encode_pin_values(pin_list, proof).items()], max_head_version, *_PROOF_KEYS)
 
     async def repair_pins(self) -> None:
         """Overwrite false values. A replica that has missed the verified ones, or lost its disk, then gets them."""
@@ -477,6 +486,16 @@ class Ledger:
             logger.error("the ledger's pins are invalid", extra={"keys": sorted(verifier.invalid_pin_keys)})
             values = encode_pin_values(verifier.verified.pin_list, verifier.verified.pin_proof)
             await self._write(self.view.require_unchanged(*values), *values.items())
+
+    async def repair_rollbacks(self) -> None:
+        """Remove the rollbacks that the chain refutes. This replica took them before it had indexed their versions."""
+        if verifier := self._admin_verifier:
+            async with self._view_lock:
+                verifier.remove_refuted_rollbacks()
+                if not verifier.has_removed_rollback:
+                    return
+                control = msgspec.structs.replace(self.view.control, rollback_pairs=verifier.verified.rollback_pairs)
+            await self._write(self.view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, encode_object(control)))
 
     async def replace_evaluation(self, value: bytes, certificate: bytes, max_head_version: int | None = None) -> bool:
         """The state's candidates act as pins, and `max_head_version` is as in `change_pin`."""

@@ -143,6 +143,10 @@ def _decode_versioned(entry: Entry, value_type: type[T]) -> T:
     return decode_object(entry.value[_VERSION_SIZE:], value_type)
 
 
+def decode_head(entry: Entry) -> LedgerHead:
+    return _decode_versioned(entry, LedgerHead)
+
+
 def decode_inbox_entry(entry: Entry) -> InboxEntry:
     value = decode_object(entry.value, InboxValue)
     update = BufferEntry(value.update_id, entry.key.removeprefix(INBOX_PREFIX), value.base_version)
@@ -205,6 +209,13 @@ class LedgerView:
     @property
     def is_sealed(self) -> bool:
         return self.seal.version > self.head.version
+
+    @property
+    def has_unsigned_rollback(self) -> bool:
+        """A replica of release 0.8.0 seals one without the admin's approval. No other replica would sign its step."""
+        version = self.seal.version
+        is_unverified = self.is_sealed and bool(self.seal.rollback) and version not in self.control.rollbacks
+        return is_unverified and f"{ROLLBACK_PREFIX}{version}" not in self._key_revisions
 
     @property
     def max_rule_version(self) -> int:
@@ -272,7 +283,7 @@ class LedgerView:
     def _apply_singleton(self, entry: Entry, rosters: Mapping[str, Roster]) -> None:
         self._key_revisions[entry.key] = entry.revision
         if entry.key == HEAD_KEY:
-            self.head = _decode_versioned(entry, LedgerHead)
+            self.head = decode_head(entry)
         elif entry.key == SEAL_KEY:
             self.seal = _decode_versioned(entry, Seal)
             if self.seal.cut == CUT_AT_OWN_REVISION:

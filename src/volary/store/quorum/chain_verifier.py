@@ -85,6 +85,16 @@ class ChainVerifier:
         is_covered = version <= self.head.version and self._chain.get_hash(self.head.version) == self.head.hash
         return self._chain.get_hash(version) if is_covered else None
 
+    def has_rollback(self, version: int, restored_version: int) -> bool | None:
+        """Return whether `version` restores `restored_version`, or None while its manifest is not verified or read."""
+        try:
+            if self.get_verified_hash(version) is None:
+                return None
+            rollback = self._get_manifest(version).rollback
+        except (UnavailableError, IntegrityError):
+            return None
+        return rollback is not None and rollback.version == restored_version
+
     async def verify_head(self) -> None:
         """Index and verify the head of the ledger's view, or raise UnavailableError."""
         async with self._lock:

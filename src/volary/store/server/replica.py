@@ -137,7 +137,9 @@ class Replica:
         )
         roster_verifier = RosterVerifier(root / "verified_roster", self.verifier, self._read_roster)
         epoch = self.membership.roster.epoch_number
-        admin_verifier = AdminVerifier(root / "verified_changes", epoch, self.verifier, self._read_committed_roster)
+        admin_verifier = AdminVerifier(
+            root / "verified_changes", epoch, self.verifier, self._read_committed_roster, self._has_committed_rollback
+        )
         self.ledger = Ledger(
             self._metadata, self._load_roster, self.evaluation_verifier, roster_verifier, admin_verifier
         )
@@ -322,6 +324,9 @@ class Replica:
             return await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
         except BlobDestroyedError as error:
             raise MissingRosterError(f"no replica holds roster {roster_hash}") from error
+
+    def _has_committed_rollback(self, version: int, restored_version: int) -> bool | None:
+        return self.chain_verifier.has_rollback(version, restored_version)
 
     async def _read_committed_roster(self, roster_hash: str) -> Roster:
         """Raise IntegrityError unless it is the ledger's roster or an earlier one."""

@@ -72,6 +72,7 @@ class ReplicaTasks:
             run_periodically(self._when_ready(replica.scheduler.advance_chain), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
             run_periodically(self._when_ready(replica.ledger.repair_pins), REPAIR_INTERVAL),
+            run_periodically(self._when_ready(replica.ledger.repair_rollbacks), REPAIR_INTERVAL),
             run_periodically(replica.sharded_step.prepare_driver, 1.0),
             run_periodically(self._when_ready(replica.update_submit_interval), 0.25),
             run_periodically(replica.storage.inventories.follow_roster, POLL_INTERVAL),
