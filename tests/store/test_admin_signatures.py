@@ -216,7 +216,7 @@ async def test_rollback_that_the_previous_release_seals_does_not_stop_commits(cl
         assert replica.ledger.view.control.rollbacks == {3: 1}
     else:
         await wait_until(lambda: replica.ledger.view.head.version == 3)
-        assert (await client.poll_head(2)).manifest.rollback is None
+        assert (await client.poll_head(2, 30)).manifest.rollback is None
         [entry] = (await replica._metadata.read([CONTROL_KEY])).entries
         assert entry.value == encode_object(Control())
         for other in cluster.trainer_ids[1 : replica.ledger.view.parameters.buffer_size]:
@@ -233,6 +233,7 @@ async def write_approved_pair(cluster, version, restored_version):
 
 
 async def test_approval_holds_only_for_the_next_version(cluster):
+    await cluster.replicas[0].chain_verifier.verify_head()
     for pair in ((1, 0), (2, 1), (2, 77), (3, 77), (4, 1)):
         await write_approved_pair(cluster, *pair)
         assert (await cluster.replicas[0].ledger.refresh()).control.rollbacks == {}
