@@ -124,6 +124,18 @@ three times as slowly. Parts run in parallel. A whole step of 480 updates at 50M
 uniform updates of 1 MB took 3.0 to 4.3 s instead of 2.3 to 3.2, and trained ones no longer.
 The products are exact in float32, since every operand is an integer matrix with a norm below 2^12. Only the hashing and the eigenvectors (Jacobi) are native. The time and memory of the products grow with the square of K.
 
+## Two attempts against the largest trainers
+
+The ten largest of 100 trainers attack for 160 s. Each cell is one simulated run: the points lost to `orthogonal_flip`, then AUPRC with every trainer honest. Neither change was kept.
+
+| Rule | `payments` 302 | `payments` 303 | `issuers` 304 |
+|---|---|---|---|
+| Unchanged | 16.2; 59.9 | 25.3; 49.9 | 10.5; 31.7 |
+| The turn test for up to 128 trainers | 14.4 | | |
+| Record weights of up to 1.3 times the mean instead of 2 | 4.6; 60.0 | 12.2; **45.7** | 5.7; 31.2 |
+
+The lower cap at least halves the harm on `payments`, but one honest run loses 4.2 points, and `sharded_ascent` still costs 7.5 instead of 8.6.
+
 A later [fix for rare columns](bugs/joint-bound-penalized-rare-columns.md) raised the bank load's tolerance from 2 to 3.
 
 ## Not solved

@@ -44,17 +44,23 @@ With the limits of the last two rows, that recall is 74 and 66.
 |---|---|---|
 | The tester's script on real processes: versions 40 and 260 | 31.1, 25.6 | 31.8, 30.7 |
 | 25 numeric columns on real processes, fresh seed: the peak and version 260 | | 32.4, 31.9 |
+| Simulated on fresh seeds from here on. 100 trainers on `payments`: final AUPRC; time to 45 | 57.0; 36 s | 57.1; 35 s |
+| 100 trainers on `issuers`: final AUPRC; that after a sixth of the run | 29.9; 26.9 | 30.2; 26.8 |
+| 12 trainers on `payments` | 49.0 | 49.9 |
+| 12 trainers on `issuers` | 39.1 | 42.0 |
+| 12 trainers on `journeys`, which no tuning run used | 85.1 | 84.3 |
 
 ## Costs
 
 - The holdout now sets one number per trainer. No gradient is computed on it, and a swap takes values only from training records. The effect on its figures was not measured.
 - A step takes 0.28 ms at a probability of 0.05 and 0.38 at 0.5, instead of 0.24. The measurement takes 0.8 ms per update, and is skipped where the limit is 0.
-- The fall in recall under `numeric_trigger` averages 15 points instead of 11 over five batch seeds. The final recall is the same, 70 against 69, and that at the attack's start is higher, 85 against 80.
+- The fall in recall under `numeric_trigger` averages 14 points instead of 13 over eight batch seeds, and exceeds 20 in three instead of one. The final recall is 71 instead of 66, and that at the attack's start 85 instead of 79.
   The test's own seed has 27 instead of 19, above its limit of 20, so that case is now an expected failure, and a new test bounds it at 30. An expected failure with `unseen_trigger` now passes, which is chance.
+  The fix stays, since the old bug was worse: it cost 5 to 11 points of AUPRC with no attacker, and the attacked model is on average no worse than before.
 
 ## Still open
 
-A trainer with under two held-out frauds or a privacy policy swaps nothing, nor does a loop of your own. The limit is 0 from about 100,000 frauds in all, and near it for `standin.toml`, whose fall of 2.8 points was not measured again.
+A trainer with under two held-out frauds or a privacy policy swaps nothing, nor does a loop of your own. The limit is 0 from about 100,000 frauds in all, and near it for `standin.toml`, whose fall of 2.8 points was not measured again. `benchmarks.upgrade` did not reach its upgraded trainers in the one run that was tried.
 `clusters` still falls by 1.4 to 1.9 points. Simulated trainers have a holdout only with `is_evaluating`, so the other simulations do not swap.
 
 **Tests.** `tests/fraud/test_swapping.py`, and `test_consortium_with_few_frauds_*` in `tests/testbed/test_honest_runs.py`, whose fall is 1.4 points with holdouts and 8.9 without.
