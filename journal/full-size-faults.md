@@ -47,3 +47,7 @@ Sign flippers kept 0.26 of their weight among these 60 trainers, against 0.02 am
 | 83117 | 0 | 47 s | 0.80; 0.775; 0.804 | 19 s | 4.4 s |
 
 Other work shared the 32 cores, above all during the start.
+
+## The second question for separate machines
+
+Does the aggregator keep up at full size [with its fix](bugs/aggregator-waited-for-round-trips.md), and what do the later fixes cost there: the signed pins, the push quota, and the trainers' confirming requests?
