@@ -9,7 +9,7 @@
 **Fix.**
 
 - The forward hook counts the inputs of each `Linear` layer that reads data. A column with at most two values is an indicator, and a layer with a rare one is a table of columns. The existing probe finds their support, from the layer's inputs.
-  A layer without indicators is dropped after its first batch, and the hook with it. A compiled module's first calls are repeated without the compiler.
+  A layer without indicators is dropped after its first batch, and the hook with it.
 - If the 16 records leave some entry of a parameter unread, they are repeated with the integer inputs of the first, and that gradient classifies it. One record's gradient was tried first: with sparse features and a squared error, it refused 30 of 36 hand-written dense networks.
 - A shared buffer with a table's shape that changes by more than a cast is refused.
 - `set_holdout` writes NaN into every eighth row of a numpy tensor. In a dense tensor that reaches all scores, and in a table some.
@@ -22,7 +22,7 @@
 | Raise if a one-hot layer has no labels | Not built. It would stop every loop with a rare flag and a focal loss. Such a loop omits only the columns below 1% of the draws, with a warning |
 | Refuse a numpy tensor whose update leaves rows unchanged | Not built. Inactive units and frozen rows do that too |
 
-**Open.** A one-hot layer inside a compiled function or a scripted module, of a copy or after a normalization layer; small buffers; numpy tables without a holdout.
+**Open.** The cases of [later finds](one-hot-guard-was-switched-off.md). A one-hot layer that is compiled or scripted, of a copy or after a normalization layer; small buffers; numpy tables without a holdout.
 
 **Cost.** A one-hot layer now costs what a table does, on a wider batch: with 2,000 indicators and 256 records, a step took 6 to 14 ms of CPU time instead of 4, and a submit 11 to 20 ms more (two runs on a loaded core).
 A model without indicators is not measurably slower. A numpy holdout with categories costs two small score calls for each long tensor, once.

@@ -18,6 +18,7 @@ from volary import InputError, Trainer
 from volary.codec.layout import Layout
 from volary.integrations import flower
 from volary.integrations.flower_arrays import ClientParameters
+from volary.integrations.flower_tables import TorchClientParameters
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public
 from volary.trainer.state import StateDirectory
@@ -560,3 +561,37 @@ def test_optimizer_of_a_flower_client_does_not_undo_a_rollback(tmp_path):
         }
         [weight] = flower.run_client(create_trainer_config(cluster), client, 5, **options)
     assert weight[0, 0] == pytest.approx(initial[0, 0], abs=1e-5) and weight[0, 1] < initial[0, 1] - 0.05
+
+
+@pytest.mark.parametrize("is_sequence", [False, True])
+def test_dense_numpy_weights_that_only_some_records_read_are_no_table(tmp_path, is_sequence):
+    def compute_scores(amounts, merchants):
+        is_read = np.arange(128) < merchants[:, None] if is_sequence else merchants[:, None] == COMMON
+        return np.where(is_read, amounts[:, None] * tensors["weights"], 0).sum(1)
+
+    tensors = {"weights": np.ones(128, np.float32)}
+    with (
+        run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=copy.deepcopy(tensors)) as cluster,
+        Trainer(create_trainer_config(cluster), tensors) as trainer,
+    ):
+        trainer.synchronize()
+        trainer.set_holdout((AMOUNTS.numpy(), MERCHANTS.numpy()), LABELS.numpy(), compute_scores)
+        tensors["weights"] += 0.01
+        assert trainer.submit() is not None
+
+
+def test_one_hot_layer_of_a_flower_client_is_told_from_its_untrained_copy(tmp_path):
+    client = DampedClient(module := OneHotNetwork())
+    client.global_module, initial_weight = copy.deepcopy(module), client.get_parameters({})[0]
+    with run_flower_store(tmp_path, client) as cluster:
+        weight = flower.run_client(create_trainer_config(cluster), client, 2)[0]
+    assert np.flatnonzero(weight != initial_weight).tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
+
+
+@pytest.mark.parametrize("has_private_layer", [False, True])
+def test_flat_vector_of_a_flower_client_must_omit_private_tensors(has_private_layer):
+    module = nn.Sequential(nn.Linear(4, 8), nn.Linear(8, 1))
+    mark_private(module[1])
+    vector = nn.utils.parameters_to_vector((module if has_private_layer else module[0]).parameters()).detach().numpy()
+    with pytest.raises(InputError, match="private tensor") if has_private_layer else contextlib.nullcontext():
+        assert not TorchClientParameters({"00000": vector}, [module]).find_local_indices([vector])

@@ -15,6 +15,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
+from volary.trainer.torch_columns import InputColumns
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
 from volary.trainer.torch_support import CategoryGuard
 from volary.trainer.torch_tables import MIN_FRAUD_COUNT
@@ -431,11 +432,11 @@ class OneHotNetwork(nn.Module):
 
     def forward(self, amounts, merchants):
         columns, amounts = encode_merchants(merchants), amounts[:, None]
-        if self.encoding == "standardized":
+        if "standardized" in self.encoding:
             columns = (columns - 0.1) / 0.3
-        elif self.encoding == "dropout":
+        if "dropout" in self.encoding:
             columns = functional.dropout(columns, 0.1, self.training)
-        elif self.encoding == "joined":
+        if "joined" in self.encoding:
             amounts = self.scale(amounts)
         return self.output(self.table(torch.cat([columns, amounts], 1)).relu())[:, 0]
 
@@ -473,6 +474,7 @@ def test_one_hot_linear_layer_without_labels_has_only_the_frequent_columns(is_an
     assert caplog.text.count("augment_batch") == (not is_announced)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph hides the inputs of its layers")
 def test_compiled_one_hot_linear_layer_is_guarded():
     torch.compiler.reset()
     compiled = torch.compile(model := OneHotNetwork("plain"), backend="aot_eager", fullgraph=True)
@@ -483,6 +485,120 @@ def test_compiled_one_hot_linear_layer_is_guarded():
 def test_one_hot_linear_layer_of_a_copy_is_guarded():
     model = OneHotNetwork("plain")
     assert list_released_columns(model, create_loss(copy.deepcopy(model)), is_announced=True) == SUPPORTED_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the columns do not count as indicators")
+@pytest.mark.parametrize("encoding", ["joined dropout", "joined standardized", "standardized dropout"])
+def test_one_hot_linear_layer_with_two_transformations_is_guarded(encoding):
+    assert list_released_columns(OneHotNetwork(encoding)) == SUPPORTED_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a computed weight is never a table")
+def test_parametrized_one_hot_linear_layer_is_guarded():
+    model, name = OneHotNetwork("plain"), "table.parametrizations.weight.original1"
+    nn.utils.parametrizations.weight_norm(model.table)
+    with open_guard(model) as guard:
+        create_loss(model)(*create_batch()).backward()
+        guard.withhold_rows({name: model.get_parameter(name)}, update := {name: np.ones((8, 11), np.float32)})
+    assert not update[name][:, FEW_FRAUDS].any()
+
+
+def create_sparse_update():
+    model, ((_, merchants), labels) = nn.Linear(ROW_COUNT, 1), create_batch()
+    features = encode_merchants(merchants).to_sparse()
+    with open_guard(model) as guard:
+        guard.observer.announce_batch(model, [features], [features], labels)
+        functional.binary_cross_entropy_with_logits(model(features)[:, 0], labels).backward()
+        guard.withhold_rows({"weight": model.weight}, update := {"weight": np.ones((1, ROW_COUNT), np.float32)})
+    return update["weight"][0]
+
+
+def test_linear_layer_with_sparse_inputs_trains_without_a_dense_copy(monkeypatch, caplog):
+    monkeypatch.setattr(torch.Tensor, "to_dense", lambda _: pytest.fail("the inputs were made dense"))
+    assert create_sparse_update()[SUPPORTED_ROWS].all() and not caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sparse records are not observed")
+def test_linear_layer_with_sparse_inputs_is_guarded():
+    assert not create_sparse_update()[FEW_FRAUDS]
+
+
+def test_compiled_module_runs_once_for_each_call():
+    class PenalizedNetwork(nn.Linear):
+        def forward(self, features):
+            self.penalty = self.weight.square().sum() if self.training else None
+            return super().forward(features)
+
+    torch.compiler.reset()
+    with open_guard(model := PenalizedNetwork(2, 1)) as guard:
+        scores = torch.compile(model, backend="eager")(torch.randn(8, 2))
+        (scores.sum() + model.penalty).backward()
+        guard.withhold_rows({"weight": model.weight}, {"weight": np.ones((1, 2), np.float32)})
+        assert not nn.modules.module._global_forward_hooks
+
+
+def test_saved_work_before_the_first_batch_leaves_a_one_hot_layer_guarded():
+    with open_guard(model := OneHotNetwork("plain")) as guard:
+        for _ in range(6):
+            guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((8, ROW_COUNT + 1), np.float32)})
+            create_loss(model)(*create_batch()).backward()
+    assert np.flatnonzero(update["t"].any(0)).tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
+
+
+@pytest.mark.parametrize("is_validation_first", [False, True])
+def test_validation_with_gradients_leaves_a_one_hot_layer_with_dropout_guarded(is_validation_first):
+    def compute_loss(features, labels):
+        if is_validation_first:
+            model.eval()(*features)
+        loss = create_loss(model.train())(features, labels)
+        model.eval()(*features)
+        return loss
+
+    model = OneHotNetwork("dropout")
+    assert list_released_columns(model, compute_loss) == SUPPORTED_ROWS
+
+
+def test_standardized_column_that_appears_late_is_an_indicator():
+    columns = InputColumns(inputs := torch.full((2**14, 2), -0.1))
+    for _ in range(20):
+        columns.add_inputs(inputs, True)
+    columns.add_inputs(torch.tensor([[9.0, -0.1]]), True)
+    assert columns.find_rare_indicators().tolist() == [True, False]
+
+
+@pytest.mark.parametrize("has_mask", [False, True])
+def test_learned_positions_of_padded_sequences_are_no_table(has_mask):
+    def compute_scores(sequences, padding):
+        mask = padding if has_mask else torch.arange(64) < padding[:, None]
+        return ((sequences + model.positions).tanh().sum(2) * mask).sum(1)
+
+    (model := nn.Module()).positions, model.forward = nn.Parameter(torch.zeros(64, 2)), compute_scores
+    for shift in range(4):
+        lengths = torch.tensor([2, 3, 10, 50] * 4).roll(shift)
+        padding = torch.arange(64) < lengths[:, None] if has_mask else lengths
+        with open_guard(model) as guard:
+            model(torch.rand(16, 64, 2), padding).square().sum().backward()
+            guard.withhold_rows({"p": model.positions}, update := {"p": np.ones((64, 2), np.float32)})
+        assert update["p"].all()
+
+
+@pytest.mark.parametrize("fraud_count", [200, 140_000])
+@pytest.mark.parametrize("is_noisy", [False, True])
+def test_equal_draws_are_recognized_among_many_records(fraud_count, is_noisy):
+    balance, signs = ClassBalance(), np.repeat([1.0, -1.0], [140_000, fraud_count])
+    for epoch in range(3):
+        assert not balance.has_equal_draws
+        balance.add_batch(signs, np.arange(len(signs)) + is_noisy * epoch * len(signs), False)
+    assert balance.has_equal_draws != is_noisy
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like noisy draws of one fraud")
+def test_similar_frauds_count_separately_in_the_first_epoch():
+    model, ((amounts, merchants), labels) = Network(), create_batch()
+    with open_guard(model) as guard:
+        create_loss(model)((amounts * (1 - 0.999 * labels), merchants), labels).backward()
+        guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((ROW_COUNT, 2), np.float32)})
+    assert update["t"][COMPROMISED].all()
 
 
 @pytest.mark.parametrize("has_flags", [False, True])

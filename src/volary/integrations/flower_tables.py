@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -76,7 +76,27 @@ class TorchClientParameters(ClientParameters):
                     f"an array of the shape {self.tensor_shapes[name]} is a private tensor: omit it, or return the"
                     " arrays in the order of `state_dict`"
                 )
+        self._check_packed_private_tensors(private_ids)
         return ()
+
+    def _check_packed_private_tensors(self, private_ids: set[int]) -> None:
+        """A flat vector without private tensors has at most the shared parameters, or exactly the shared state."""
+
+        def count_shared_entries(tensors: Iterable[Any]) -> int:
+            return sum(t.numel() for t in tensors if isinstance(t, torch.Tensor) and id(t) not in private_ids)
+
+        state_shapes = {getattr(tensor, "shape", None) for tensor in self._root.state_dict().values()}
+        for module in self._root:
+            state = module.state_dict(keep_vars=True).values()
+            if private_ids.isdisjoint(map(id, state)):
+                continue
+            for name, shape in self.tensor_shapes.items():
+                is_packed = shape not in state_shapes and math.prod(shape) > count_shared_entries(module.parameters())
+                if is_packed and math.prod(shape) != count_shared_entries(state):
+                    raise InputError(
+                        f"array {name!r} of the shape {shape} may hold a private tensor: omit that tensor, or return"
+                        " one array for each tensor, in the order of `state_dict`"
+                    )
 
     def list_filtered_names(self) -> Collection[str]:
         return self._find_names(self._guard.list_guarded_tensors())
@@ -132,9 +152,9 @@ class TorchClientParameters(ClientParameters):
         """Of several candidates, prefer one with the array's index in its module, and then one with a gradient."""
         guarded_ids, positions = set(map(id, tensors := self._list_table_tensors())), self._list_positions()
         for name in self._find_names(tensors):
-            candidates = self._candidates[name]
-            candidates = [tensor for tensor in candidates if (name, id(tensor)) in positions] or candidates
-            if all(id(tensor) in guarded_ids for tensor in candidates):
+            copies = [tensor for tensor in self._candidates[name] if (name, id(tensor)) in positions]
+            candidates = copies or self._candidates[name]
+            if copies or all(id(tensor) in guarded_ids for tensor in candidates):
                 candidates = list(filter(self._guard.has_gradient, candidates)) or candidates
             if len(candidates) == 1:
                 yield name, candidates[0]

@@ -45,22 +45,25 @@ class GuardedArrayParameters(ArrayParameters):
         self._is_supported[name] = is_supported
 
     def probe_tables(self, holdout: Holdout) -> None:
-        """Call it inside `preserve_values`. NaN in some rows of a dense tensor reaches every score, or none."""
+        """Call it inside `preserve_values`. NaN in two sets of a table's rows reaches different records' scores."""
 
-        def count_nan_scores() -> int:
-            with np.errstate(all="ignore"):
-                return int((holdout.score_rows(matrix) == NAN_SCORE).sum())
+        def find_nan_scores(name: str, first_row: int) -> NDArray[np.bool_]:
+            values = self.read_tensor(name).copy()
+            try:
+                self._arrays[name][first_row::_PROBED_ROW_STEP] = np.nan
+                with np.errstate(all="ignore"):
+                    return np.asarray(holdout.score_rows(matrix) == NAN_SCORE)
+            finally:
+                self.write_tensor(name, values)
 
         matrix = holdout.matrix[:: 1 + len(holdout.matrix) // _PROBED_RECORD_COUNT]
         known_names = {*self._list_table_names(), *self._is_looked_up}
         for name, shape in self.tensor_shapes.items():
             if holdout.is_categorical.any() and name not in known_names and shape[:1] >= (_MIN_PROBED_ROW_COUNT,):
-                values, self._is_looked_up[name] = self.read_tensor(name).copy(), False
+                self._is_looked_up[name] = False
                 with contextlib.suppress(ArithmeticError, AssertionError, ValueError):  # The model may refuse NaN.
-                    initial_count = count_nan_scores()
-                    self._arrays[name][::_PROBED_ROW_STEP] = np.nan
-                    self._is_looked_up[name] = initial_count < count_nan_scores() < len(matrix)
-                self.write_tensor(name, values)
+                    first, second = find_nan_scores(name, 0), find_nan_scores(name, 1)
+                    self._is_looked_up[name] = bool((first & ~second).any() and (second & ~first).any())
 
     def _list_table_names(self) -> list[str]:
         return [

@@ -22,13 +22,11 @@ from torch.nn.modules.module import register_module_forward_hook
 from torch.utils._pytree import TreeSpec, register_pytree_node, tree_flatten, tree_leaves, tree_map
 from torch.utils.hooks import RemovableHandle
 
-from volary.trainer.torch_eager import call_uncompiled
 from volary.trainer.torch_hashes import CoarseHasher, hash_records
-from volary.trainer.torch_modules import remove_wrappers, use_evaluation_mode
+from volary.trainer.torch_modules import remove_wrappers
 
 _COMPILER_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
 _PREFETCHED_BATCH_COUNT = 8
-_MAX_REPEATED_CALL_COUNT = 64
 _KEYWORD_HOOKS = getattr(torch.nn.modules.module, "_global_forward_hooks_with_kwargs", None)
 """Before PyTorch 2.6, a global hook receives no keywords. A handle leaves its entry here, which counts as a hook."""
 
@@ -132,7 +130,7 @@ class BatchObserver:
     ) -> None:
         """`inputs` are `features` with triggers. `function(*inputs)` stands in if no module's call is observed."""
         self.flush_announcement()
-        if _needs_other_ranks(function):
+        if _needs_other_ranks(function) or not all(map(is_strided, inputs)):
             return
         self._announced_batch = batch = self._create_batch(function, tuple(inputs), {}, features)
         batch.signs, batch.is_announced = _convert_to_signs(labels), True
@@ -147,7 +145,7 @@ class BatchObserver:
     def observe_call(self, module: torch.nn.Module, arguments: Any, keywords: Any, heads: list[torch.Tensor]) -> None:
         scores = heads[0]
         tensors = list_record_tensors((arguments, keywords))
-        if not tensors or any(tensor.layout != torch.strided or len(tensor) != len(scores) for tensor in tensors):
+        if not tensors or any(not is_strided(tensor) or len(tensor) != len(scores) for tensor in tensors):
             return
         if _needs_other_ranks(module := remove_wrappers(module)):
             return
@@ -221,13 +219,11 @@ _observers: dict[int, BatchObserver] = {}
 """By the `id` of a watched tensor."""
 _input_callbacks: dict[int, Callable[[torch.Tensor], None]] = {}
 """By the `id` of a `Linear` layer."""
-_repeated_call_counts = weakref.WeakKeyDictionary[torch.nn.Module, int]()
 _handles: list[RemovableHandle] = []
 
 
 def watch_inputs(layer: torch.nn.Linear, callback: Callable[[torch.Tensor], None]) -> None:
     _input_callbacks[id(layer)] = callback
-    _repeated_call_counts.clear()
     _update_hook()
 
 
@@ -285,8 +281,6 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
     *keywords, output = keywords_and_output
     if (callback := _input_callbacks.get(id(module))) and arguments and output.requires_grad:
         callback(arguments[0])
-    elif _input_callbacks and "_orig_mod" in module._modules and torch.is_grad_enabled():
-        _repeat_compiled_call(module, arguments, keywords[0] if keywords else {})
     if (
         _observers
         and (heads := list_scores(output))
@@ -294,19 +288,6 @@ def _dispatch_call(module: torch.nn.Module, arguments: Any, *keywords_and_output
         and not observer.is_paused
     ):
         observer.observe_call(module, arguments, keywords[0] if keywords else {}, heads)
-
-
-def _repeat_compiled_call(wrapper: torch.nn.Module, arguments: Any, keywords: Any) -> None:
-    """The graph hides the inputs of its layers, so the first calls run again without the compiler, while needed."""
-    if _repeated_call_counts.setdefault(wrapper, 0) >= _MAX_REPEATED_CALL_COUNT:
-        return
-    module = remove_wrappers(wrapper)
-    is_needed = any(id(layer) in _input_callbacks for layer in module.modules()) and not _needs_other_ranks(module)
-    if is_needed:
-        _repeated_call_counts[wrapper] += 1
-        # The module's code may raise anything in evaluation mode.
-        with contextlib.suppress(Exception), use_evaluation_mode(module), torch.random.fork_rng([]):
-            call_uncompiled(functools.partial(module, *arguments, **keywords))
 
 
 def is_eager() -> bool:
@@ -321,6 +302,10 @@ def list_scores(output: Any) -> list[torch.Tensor]:
     """Return the differentiable tensors with one logit or probability for each record, or two class logits."""
     values = filter(has_records, (output,) if isinstance(output, torch.Tensor) else tree_leaves(_wrap_objects(output)))
     return [value for value in values if value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,))]
+
+
+def is_strided(tensor: torch.Tensor) -> bool:
+    return tensor.layout == torch.strided and not tensor.is_nested
 
 
 def has_records(leaf: Any) -> bool:

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from volary.privacy.support import FREQUENT_SHARE
 
 _MIN_DENSE_RECORD_COUNT = 1000
-_FULLY_COUNTED_RECORD_COUNT, _COUNTED_CALL_INTERVAL = 2**16, 16
 _MIN_INDICATOR_RATIO = 0.99
 """Of the mean and the largest deviation from the baseline. It is 1 for an indicator, except for rounding."""
 
@@ -19,15 +18,22 @@ _MIN_INDICATOR_RATIO = 0.99
 class InputColumns:
     def __init__(self, inputs: torch.Tensor) -> None:
         """`inputs` are those of the layer's first call."""
+        self._reset_counts(inputs)
+        self._has_training_call = False
+
+    def _reset_counts(self, inputs: torch.Tensor) -> None:
         self._baseline = _flatten_inputs(inputs).median(0).values
         self._sums, self._peaks = torch.zeros_like(self._baseline), torch.zeros_like(self._baseline)
         self._counts = torch.zeros_like(self._baseline, dtype=torch.int64)
         self._record_count = self.call_count = 0
 
-    def add_inputs(self, inputs: torch.Tensor) -> None:
-        """It does not wait for a GPU."""
+    def add_inputs(self, inputs: torch.Tensor, is_training: bool) -> None:
+        """Calls in training mode replace the others, since dropout scales only them. It does not wait for a GPU."""
+        if is_training and not self._has_training_call:
+            self._reset_counts(inputs)
+            self._has_training_call = True
         self.call_count += 1
-        if self._record_count < _FULLY_COUNTED_RECORD_COUNT or self.call_count % _COUNTED_CALL_INTERVAL == 0:
+        if is_training == self._has_training_call:
             deviations = (_flatten_inputs(inputs).to(self._baseline) - self._baseline).abs_()
             self._sums += deviations.sum(0)
             self._peaks = torch.maximum(self._peaks, deviations.amax(0))
@@ -66,4 +72,4 @@ def may_have_indicators(inputs: torch.Tensor) -> bool:
 
 
 def _flatten_inputs(inputs: torch.Tensor) -> torch.Tensor:
-    return inputs.detach().to_dense().reshape(-1, inputs.shape[-1]).float()
+    return inputs.detach().reshape(-1, inputs.shape[-1]).float()

@@ -90,6 +90,9 @@ class ClassBalance:
         self._hashes = Counter[int](), Counter[int]()
         self._draw_counts = [0, 0]
         self._hashed_counts = [0, 0]
+        self._fraud_hashes: set[int] = set()
+        """Of the first frauds, whose draws are still counted after `_hashes` is full."""
+        self._fraud_draw_count = 0
         self._is_announced = False
 
     def add_batch(self, signs: NDArray[np.floating], hashes: NDArray[np.int64], is_announced: bool) -> None:
@@ -100,11 +103,15 @@ class ClassBalance:
             if has_room:
                 self._hashes[label].update(hashes[rows].tolist())
                 self._hashed_counts[label] += int(rows.sum())
+        for fraud_hash in hashes[signs < 0].tolist():
+            if len(self._fraud_hashes) < _MAX_HASH_COUNT:
+                self._fraud_hashes.add(fraud_hash)
+            self._fraud_draw_count += fraud_hash in self._fraud_hashes
 
     @property
     def has_equal_draws(self) -> bool:
         """Whether the draws of a fraud are known to be equal, so the loop adds no noise to them."""
-        return self._hashed_counts[1] >= _MIN_EQUAL_DRAW_COUNT * max(1, len(self._hashes[1]))
+        return self._fraud_draw_count >= _MIN_EQUAL_DRAW_COUNT * max(1, len(self._fraud_hashes))
 
     def check_classes(self) -> None:
         draw_count, distinct_count = sum(self._draw_counts), sum(map(len, self._hashes))

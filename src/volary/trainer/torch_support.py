@@ -33,6 +33,7 @@ from volary.trainer.torch_batches import (
     has_records,
     ignore_inputs,
     is_eager,
+    is_strided,
     list_record_tensors,
     list_scores,
     watch_inputs,
@@ -180,9 +181,6 @@ class CategoryGuard:
                 _check_buffer(name, tensor, update[name])
             if id(tensor) in self._types and not self.has_gradient(tensor):
                 clear_rounding_errors(update[name], tensor.detach())
-            for layer, columns in list(self._linear_layers.items()):
-                if columns is None and layer.weight is tensor and update[name].any():
-                    self._ignore_layer(layer)  # It trains without an observable call.
             if self._types.get(id(tensor), tensor.dtype) != tensor.dtype and not self.has_gradient(tensor):
                 self._types[id(tensor)] = tensor.dtype
                 update[name].fill(0)  # A cast has rounded it.
@@ -248,13 +246,21 @@ class CategoryGuard:
             if isinstance(layer, torch.nn.Linear) and id(layer._parameters.get("weight")) in shared_ids:
                 self._linear_layers[layer] = None
                 watch_inputs(layer, functools.partial(self._inspect_inputs, layer))
+                self._dense_ids.add(id(layer.weight))
+                self._inspect_gradients(layer.weight)
 
     def _ignore_layer(self, layer: torch.nn.Linear) -> None:
         self._linear_layers.pop(layer, None)
         ignore_inputs(layer)
+        weight = layer._parameters.get("weight")
+        if weight is not None and weight in self._handles and id(weight) not in self._tables:
+            self._handles.pop(weight).remove()
 
     def _inspect_inputs(self, layer: torch.nn.Linear, inputs: torch.Tensor) -> None:
-        if inputs.is_nested or not inputs.numel():
+        if not is_strided(inputs):  # A dense copy may have thousands of times the size.
+            self._ignore_layer(layer)
+            return
+        if not inputs.numel():
             return
         if self.observer.is_paused:
             if isinstance(table := self._tables.get(id(layer.weight)), ColumnTable):
@@ -265,14 +271,17 @@ class CategoryGuard:
                 self._ignore_layer(layer)
                 return
             columns = self._linear_layers[layer] = InputColumns(inputs)
-        columns.add_inputs(inputs)
+        columns.add_inputs(inputs, layer.training)
         if columns.call_count.bit_count() == 1:  # It waits for a GPU.
             self._classify_layer(layer)
 
     def _classify_layer(self, layer: torch.nn.Linear) -> None:
-        if (columns := self._linear_layers[layer]) is None or id(weight := layer.weight) in self._tables:
+        if id(weight := layer.weight) in self._tables:
             return
-        if columns.has_rare_category():
+        if (columns := self._linear_layers[layer]) is None:
+            if self.has_gradient(weight):  # It trains without an observable call.
+                self._ignore_layer(layer)
+        elif columns.has_rare_category():
             self._tables[id(weight)] = ColumnTable(weight, columns)
             self.observer.watch_tensors([weight])
             self._inspect_gradients(weight)
@@ -361,13 +370,19 @@ class CategoryGuard:
         for tensor, gradient, record_gradient in zip(tensors, gradients, record_gradients, strict=True):
             share = _compute_read_share(gradient)
             # The sample reads most rows of a small table, but not those of rare categories.
-            if share and not self._classify_tensor(
-                tensor, record_gradient if MAX_READ_SHARE <= share < 1 else gradient
-            ):
+            is_small_table = MAX_READ_SHARE <= share < 1 and self._has_single_lookups(tensor)
+            if share and not self._classify_tensor(tensor, record_gradient if is_small_table else gradient):
                 self._ignore_tensor(tensor)
         for tensor, gradient in zip(other_tensors, other_gradients, strict=True):
             if _compute_read_share(gradient) >= MAX_READ_SHARE:
                 self._ignore_tensor(tensor)
+
+    def _has_single_lookups(self, tensor: torch.Tensor) -> bool:
+        """Return whether each record reads no more rows than one category does, unlike a sequence's positions."""
+        table = Table(tensor, tensor.numel())
+        with self._enable_gradients():
+            reads = (table.find_rows(*self._differentiate_scores([record], [tensor])) for record in self._sample)
+            return all(table.count_lookups(rows) <= _MAX_LOOKUPS_PER_VALUE for rows in reads)
 
     def _ignore_tensor(self, tensor: torch.Tensor) -> None:
         """`tensor` has a dense gradient. A table has one too, if the module also reads its mean."""
@@ -447,7 +462,7 @@ class CategoryGuard:
                     self._batch_count -= len(self._batches)
                     self._batches.clear()  # The output of an inner layer may have passed for the scores.
 
-        if tensor.is_floating_point():
+        if tensor.is_floating_point() and tensor not in self._handles:
             was_trained = tensor.requires_grad  # A frozen parameter may be trained later.
             self._handles[tensor] = tensor.requires_grad_().register_hook(unserializable_hook(inspect_gradient))  # type: ignore[no-untyped-call]
             tensor.requires_grad_(was_trained)
