@@ -8,6 +8,6 @@
 
 **Fix.** A time from the second day of 1970 to 2009 is an error if all such numbers of its batch are Unix times of 2010 to 2033 in another unit. A time column that is no feature then has its unit detected. The first day is exempt, since microseconds since midnight pass through that range, so seconds under `unix_us` or `unix_ns` still pass. For that reason, a case of `test_change_of_settings_holds_out_no_trained_record` now misreads its seconds with `unix_us`.
 
-**Cost.** Offsets in milliseconds are refused if a batch or a `Scorer`'s call has only those of days 15 to 23.
+**Cost.** Offsets in milliseconds are refused if a batch or a `Scorer`'s call has only those of days 15 to 23. An independent tester (a model) showed that with daily files; the error now says to give offsets in seconds.
 
 **Test.** `test_unix_seconds_among_milliseconds_are_refused` and its neighbours in `tests/fraud/test_column_types.py`.

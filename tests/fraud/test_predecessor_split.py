@@ -13,7 +13,7 @@ from tests.support.cluster import run_cluster
 from volary import InputError
 from volary.fraud.model.network import FraudModel, encode_specification
 from volary.fraud.records.loader import LocalData
-from volary.fraud.records.split_state import SPLIT_FILE_NAME, load_state
+from volary.fraud.records.split_state import SPLIT_FILE_NAME, load_state, save_state
 from volary.protocol.roster import Parameters
 from volary.trainer.state import StateDirectory, TrainerRecord
 
@@ -60,7 +60,16 @@ def test_only_a_trained_version_inherits_the_split_of_the_same_member(cluster, m
 def test_several_predecessors_need_a_copy_of_the_split(cluster):
     config = create_config(cluster, 0)
     paths = [create_predecessor(config, name, cluster.trainer_ids[0]) for name in ("v1-state", "v2-state")]
+    save_state(paths[0], replace(load_state(paths[0]), columns="other"))
     with pytest.raises(InputError, match=r"several earlier state directories: .*v1-state, .*v2-state"):
         start_and_stop(config)
     shutil.copy(paths[1] / SPLIT_FILE_NAME, config.state_directory)
+    assert count_reserved_records(config) == 0
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_predecessors_with_the_same_columns_need_no_copy(cluster):
+    config = create_config(cluster, 0)
+    for name in ("v1-state", "v2-state"):
+        create_predecessor(config, name, cluster.trainer_ids[0])
     assert count_reserved_records(config) == 0

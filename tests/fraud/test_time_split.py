@@ -15,9 +15,10 @@ from tests.fraud.test_commands import run_command
 from tests.fraud.test_local_data import create_data, get_indices, list_indices, write_records
 from tests.fraud.test_scoring import write_model
 from tests.fraud.test_split_state import TIME_SCHEMA, write_old_state
-from volary.fraud.input.dataset import concatenate_datasets
+from volary.fraud.input.dataset import Label, concatenate_datasets
 from volary.fraud.input.schema import hash_categories
 from volary.fraud.input.tabular import read_dataset
+from volary.fraud.records.timeline import UNLIMITED_TIME, Timeline
 from volary.protocol.errors import InputError
 
 FIRST_TIME = np.datetime64("2024-01-01", "s")
@@ -174,6 +175,13 @@ def test_short_history_that_lacks_recent_frauds_needs_its_maturity_period(tmp_pa
 def test_short_history_in_which_a_third_of_the_frauds_is_reported_late_has_pending_labels(tmp_path):
     write_days(tmp_path, range(150), is_fraud=lambda indices: report_late(30, 150)(indices) | (indices % 30 % 20 == 0))
     assert load_records(tmp_path).state.maturity_days == 120
+
+
+def test_one_week_with_fewer_frauds_does_not_make_a_very_short_history_pending():
+    times = np.repeat(np.arange(55) * 24 * 60, 2000)
+    is_fraud = np.arange(len(times)) % 100 < np.where(times >= 48 * 24 * 60, 6, 10)
+    timeline = Timeline(times, np.where(is_fraud, Label.FRAUD, Label.LEGITIMATE), 1, UNLIMITED_TIME, UNLIMITED_TIME)
+    assert timeline.has_fraud_deficit(0.25) and not timeline.may_have_pending_labels()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a deficit is often a fall of the fraud rate")

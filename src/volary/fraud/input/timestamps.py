@@ -55,7 +55,10 @@ _INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-0
 _WRONG_UNIT = (
     "the time is after the year 9999 in the unit of `timestamp_format`; set it to unix, which detects the unit"
 )
-_COARSER_UNIT = "the time is in January 1970 in the unit of `timestamp_format`; set it to unix, which detects the unit"
+_COARSER_UNIT = (
+    "the time is in January 1970 in the unit of `timestamp_format`; set it to unix, which detects the unit,"
+    " or give offsets from a start in seconds"
+)
 
 
 def check_timestamp_format(timestamp_format: str) -> None:

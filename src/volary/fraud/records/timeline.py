@@ -100,7 +100,8 @@ class Timeline:
 
     def may_have_pending_labels(self) -> bool:
         """Return whether the last days have a large deficit of frauds, or each of _TAIL_DAYS a smaller one."""
-        is_lasting = all(actual < (1 - _LASTING_DEFICIT_SHARE) * count for count, actual in self._count_tail_frauds())
+        deficits = [actual < (1 - _LASTING_DEFICIT_SHARE) * count for count, actual in self._count_tail_frauds()]
+        is_lasting = sum(deficits) == len(_TAIL_DAYS)
         return self.has_fraud_deficit(_LASTING_DEFICIT_SHARE if is_lasting else _PENDING_DEFICIT_SHARE)
 
     def has_usual_fraud_rate(self) -> bool:

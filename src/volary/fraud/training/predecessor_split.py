@@ -17,18 +17,19 @@ def inherit_split(state_directory: Path, member_id: str) -> None:
     """
     if load_state(state_directory) is not None:
         return
-    directories = [
-        directory
+    states = {
+        directory: state
         for directory in sorted(state_directory.absolute().parent.glob("*"))
         if (record := read_record(directory)) and record.member_id == member_id
-        if (directory / SPLIT_FILE_NAME).exists()
-    ]
-    if len(directories) > 1:
+        if (directory / SPLIT_FILE_NAME).exists() and (state := load_state(directory))
+    }
+    if len({(state.columns, state.fraction) for state in states.values()}) > 1:
         raise InputError(
             f"version 0 is already trained, and {member_id} has several earlier state directories:"
-            f" {', '.join(map(str, directories))}. Copy the {SPLIT_FILE_NAME} of the one that trained version 0 to"
+            f" {', '.join(map(str, states))}. Copy the {SPLIT_FILE_NAME} of the one that trained version 0 to"
             f" {state_directory}, so that no trained record is held out"
         )
-    if directories and (state := load_state(directories[0])):
-        save_state(state_directory, state)
-        logger.info("the holdout split continues the predecessor's", extra={"path": str(directories[0])})
+    if states:  # Of splits with equal fingerprints, the latest counts the most records as trained.
+        directory = max(states, key=lambda key: (states[key].latest_time, len(states[key].trained_fingerprints)))
+        save_state(state_directory, states[directory])
+        logger.info("the holdout split continues the predecessor's", extra={"path": str(directory)})
