@@ -38,29 +38,42 @@ sampling error is as large as the gap. The exchange has no such error for an add
 **Why the limit by the fraud count.** A pattern that is newer than the holdout looks memorized. With a limit that fell only with the root of the trainer's own count, recall on a new pattern of three banks fell from 73 to 76 to 61, and 100 trainers on `issuers` lost 3 points.
 With the limits of the last two rows, that recall is 74 and 66.
 
+## The first version erased true patterns
+
+An independent tester of the fix (a model) found that it took AUPRC from 0.57 to 0.12 where fraud is a mismatch of two columns that agree in legitimate records, as with an amount and the card's usual amount.
+Swaps put that mismatch into far more legitimate records than there are frauds. The holdout did not show it, since an exchange between two frauds creates the mismatch too. The tables above are of that version.
+The `numeric_trigger` test also exceeded its limit with it, at 27 points instead of 19, although eight batch seeds averaged 14 against 13.
+
+Now only a column that shows no dependence on any other, in either class, is swapped. Of the 29 and 32 columns of `issuers` and `payments`, up to 7 are. Swapping only numeric columns left falls of 1.9 in "unequal" and 3.3 in "wide".
+With the categories they are 1.3 and 2.4.
+
 ## Results
 
-| Run, one each | Before | After |
-|---|---|---|
-| The tester's script on real processes: versions 40 and 260 | 31.1, 25.6 | 31.8, 30.7 |
-| 25 numeric columns on real processes, fresh seed: the peak and version 260 | | 32.4, 31.9 |
-| Simulated on fresh seeds from here on. 100 trainers on `payments`: final AUPRC; time to 45 | 57.0; 36 s | 57.1; 35 s |
-| 100 trainers on `issuers`: final AUPRC; that after a sixth of the run | 29.9; 26.9 | 30.2; 26.8 |
-| 12 trainers on `payments` | 49.0 | 49.9 |
-| 12 trainers on `issuers` | 39.1 | 42.0 |
-| 12 trainers on `journeys`, which no tuning run used | 85.1 | 84.3 |
+| Run, one each | Without swaps | First version | Final |
+|---|---|---|---|
+| Real processes, the first tester's script: versions 40 and 260 | 31.1, 25.6 | 31.8, 30.7 | 31.1, 30.1 |
+| Real processes, 25 numeric columns, fresh seed: the peak and version 260 | | 32.4, 31.9 | 31.5, 31.2 |
+| Real processes, a mismatch of an amount | 75.2 | 38.6 | 78.2 |
+| Real processes, a mismatch of signs: throughout; only newer than the holdout. The final runs have 90 versions, the others 120 | 57.0; 50.7 | 11.7; 8.2 | 61.1; 61.1 |
+| Simulated on fresh seeds from here on. 100 trainers on `payments`: final AUPRC; time to 45 | 57.0; 36 s | 57.1; 35 s | 57.1; 36 s |
+| 100 trainers on `issuers`: final AUPRC; that after a sixth of the run | 29.9; 26.9 | 30.2; 26.8 | 30.0; 26.7 |
+| 12 trainers on `payments` | 49.0 | 49.9 | 48.6 |
+| 12 trainers on `issuers` | 39.1 | 42.0 | 39.3 |
+| 12 trainers on `journeys`, which no tuning run used | 85.1 | 84.3 | 85.2 |
+
+The `numeric_trigger` test is within its limit again. An expected failure with `unseen_trigger` now passes, which is chance.
 
 ## Costs
 
 - The holdout now sets one number per trainer. No gradient is computed on it, and a swap takes values only from training records. The effect on its figures was not measured.
-- A step takes 0.28 ms at a probability of 0.05 and 0.38 at 0.5, instead of 0.24. The measurement takes 0.8 ms per update, and is skipped where the limit is 0.
-- The fall in recall under `numeric_trigger` averages 14 points instead of 13 over eight batch seeds, and exceeds 20 in three instead of one. The final recall is 71 instead of 66, and that at the attack's start 85 instead of 79.
-  The test's own seed has 27 instead of 19, above its limit of 20, so that case is now an expected failure, and a new test bounds it at 30. An expected failure with `unseen_trigger` now passes, which is chance.
-  The fix stays, since the old bug was worse: it cost 5 to 11 points of AUPRC with no attacker, and the attacked model is on average no worse than before.
+- A step took 0.28 ms at a probability of 0.05 and 0.38 at 0.5, instead of 0.24. The measurement takes 0.8 ms per update. The search for dependences takes 0.1 s with 32 columns and 1.8 s with 256, once per refresh. Both are skipped where the limit is 0.
+- Recall on a conjunction of independent columns that is newer than the holdout is 70 instead of 73 to 76.
 
 ## Still open
 
-A trainer with under two held-out frauds or a privacy policy swaps nothing, nor does a loop of your own. The limit is 0 from about 100,000 frauds in all, and near it for `standin.toml`, whose fall of 2.8 points was not measured again. `benchmarks.upgrade` did not reach its upgraded trainers in the one run that was tried.
-`clusters` still falls by 1.4 to 1.9 points. Simulated trainers have a holdout only with `is_evaluating`, so the other simulations do not swap.
+**If most columns depend on each other, as they probably do in real data, little is swapped, and the model still falls:** by 8.4 points in the test below. Swapping dependent columns as groups would not help where they form one group.
+A trainer with under two held-out frauds, under 1,000 legitimate records, over 256 columns or a privacy policy swaps nothing, nor does a loop of your own. The limit is 0 from about 100,000 frauds in all, and near it for `standin.toml`,
+whose fall of 2.8 points was not measured again. `benchmarks.upgrade` did not reach its upgraded trainers in the one run that was tried. Simulated trainers have a holdout only with `is_evaluating`, so the other simulations do not swap.
 
-**Tests.** `tests/fraud/test_swapping.py`, and `test_consortium_with_few_frauds_*` in `tests/testbed/test_honest_runs.py`, whose fall is 1.4 points with holdouts and 8.9 without.
+**Tests.** `tests/fraud/test_swapping.py`. In `tests/testbed/test_honest_runs.py`, `test_consortium_with_few_frauds_*` fall by 0.7 points, and by 8.9 without a holdout and 8.4 with related columns, which are expected failures.
+`test_mismatch_of_two_related_columns_is_learned_from_few_frauds` has a recall of 1.0, and 0.11 if every column is swapped.

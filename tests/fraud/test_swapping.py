@@ -7,18 +7,15 @@ from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.batches import BatchSampler
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.optimizer import LocalOptimizer
-from volary.fraud.training.swapping import SwapSchedule
+from volary.fraud.training.swapping import SwapSchedule, find_independent_columns
 
 SCHEMA = FeatureSchema(numeric_columns=tuple(f"v{index}" for index in range(12)), categorical_columns=("a", "b"))
 
 
-def generate_records(seed, fraud_count, legitimate_count, has_pattern=False):
-    """Labels are noise. With `has_pattern`, the first two values of a fraud are both high or both low."""
+def generate_records(seed, fraud_count, legitimate_count):
+    """Labels are noise."""
     rng, count = np.random.default_rng(seed), fraud_count + legitimate_count
     numeric, labels = rng.standard_normal((count, 12), np.float32), np.arange(count) < fraud_count
-    if has_pattern:
-        numeric[:, :2] = rng.choice([-2, 2], size=(count, 2))
-        numeric[:, 1] = np.where(labels, numeric[:, 0], -numeric[:, 0])
     return Dataset(numeric, rng.integers(3, size=(count, 2), dtype=np.uint32), labels, labels.astype(np.int16) - 1)
 
 
@@ -31,7 +28,8 @@ def train_model(dataset):
 def measure_probability(optimizer, holdout, trainer_count=1):
     schedule = SwapSchedule(optimizer.model)
     schedule.set_holdout(holdout)
-    return [schedule.measure_probability(optimizer.sampler, trainer_count) for _ in range(10)][-1]
+    probabilities = [schedule.measure_probabilities(optimizer.sampler, trainer_count) for _ in range(10)][-1]
+    return 0 if probabilities is None else probabilities.max()
 
 
 @pytest.fixture(scope="module")
@@ -43,9 +41,63 @@ def test_memorized_frauds_are_swapped(memorizing_optimizer):
     assert measure_probability(memorizing_optimizer, generate_records(1, 30, 100)) > 0.4
 
 
-def test_true_interaction_is_not_swapped():
-    optimizer = train_model(generate_records(0, 60, 2000, has_pattern=True))
-    assert measure_probability(optimizer, generate_records(1, 30, 100, has_pattern=True)) < 0.05
+def test_interaction_that_the_holdout_shares_is_not_swapped(memorizing_optimizer):
+    assert measure_probability(memorizing_optimizer, memorizing_optimizer.dataset) < 0.05
+
+
+@pytest.mark.parametrize("is_fraud", [False, True])
+def test_columns_that_are_related_in_either_class_are_not_swapped(is_fraud):
+    dataset = generate_records(0, 60, 2000)
+    dataset.numeric[dataset.labels == is_fraud, 1] = dataset.numeric[dataset.labels == is_fraud, 0]
+    schedule = SwapSchedule((optimizer := train_model(dataset)).model)
+    schedule.set_holdout(generate_records(1, 30, 100))
+    assert np.flatnonzero(schedule.measure_probabilities(optimizer.sampler, 1) == 0).tolist() == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("relation", "expected"),
+    [
+        ("none", []),
+        ("copied_records", []),
+        ("few_values", list(range(14))),
+        ("weak", [0, 1]),
+        ("periodic", [0, 1]),
+        ("spread", [0, 1]),
+        ("sum", [0, 1, 2]),
+        ("nulls", [0, 1]),
+        ("amount_by_merchant", [0, 12]),
+        ("categories", [12, 13]),
+    ],
+)
+def test_dependent_columns_are_found(relation, expected):
+    dataset, rng = generate_records(0, 0, 4000), np.random.default_rng(1)
+    numeric, merchants = dataset.numeric, rng.integers(1000, size=len(dataset))
+    dataset.categorical[:, 0] = merchants
+    match relation:
+        case "copied_records":
+            dataset = dataset.select_rows(np.concatenate([np.arange(len(dataset)), np.arange(800) // 4]))
+        case "few_values":
+            numeric[:] = np.sign(numeric[:, :1])
+        case "weak":
+            numeric[:, 1] += 0.2 * numeric[:, 0]
+        case "periodic":
+            numeric[:, 1] = np.sin(20 * numeric[:, 0])
+        case "spread":
+            numeric[:, 1] *= numeric[:, 0]
+        case "sum":
+            numeric[:, 2] = numeric[:, 0] + numeric[:, 1]
+        case "nulls":
+            numeric[merchants < 200, :2] = np.nan
+            dataset.categorical[:, 0] = rng.permutation(merchants)
+        case "amount_by_merchant":
+            numeric[:, 0] += rng.standard_normal(1000)[merchants]
+        case "categories":
+            dataset.categorical[:, 1] = rng.integers(50, size=1000)[merchants]
+    assert np.flatnonzero(~find_independent_columns(dataset, np.arange(len(dataset)), rng)).tolist() == expected
+
+
+def test_trainer_with_few_legitimate_records_swaps_nothing():
+    assert measure_probability(train_model(generate_records(0, 60, 500)), generate_records(1, 30, 100)) == 0
 
 
 @pytest.mark.parametrize("holdout", [None, generate_records(1, 0, 0), generate_records(1, 1, 100)])
@@ -61,18 +113,18 @@ def test_overflowing_version_does_not_end_the_swaps(memorizing_optimizer):
     model = FraudModel(memorizing_optimizer.model.specification, np.full_like(memorizing_optimizer.model.flat, 1e30))
     schedule = SwapSchedule(model)
     schedule.set_holdout(generate_records(1, 30, 100))
-    assert schedule.measure_probability(memorizing_optimizer.sampler, 1) == 0
+    assert schedule.measure_probabilities(memorizing_optimizer.sampler, 1) is None
     model.flat[:] = memorizing_optimizer.model.flat
-    assert schedule.measure_probability(memorizing_optimizer.sampler, 1) > 0.1
+    assert schedule.measure_probabilities(memorizing_optimizer.sampler, 1).max() > 0.1
 
 
 def test_only_the_steps_of_an_update_swap(memorizing_optimizer):
     controller = UpdateController(memorizing_optimizer)
     controller.set_holdout(generate_records(1, 30, 100))
     controller.start_update()
-    assert memorizing_optimizer.swap_probability > 0.1
+    assert memorizing_optimizer.swap_probabilities.max() > 0.1
     controller.finish_update()
-    assert memorizing_optimizer.swap_probability == 0
+    assert memorizing_optimizer.swap_probabilities is None
 
 
 @pytest.mark.parametrize("fraud_count", [0, 40])
@@ -84,7 +136,7 @@ def test_swapped_values_keep_their_class_column_and_support(fraud_count):
     dataset.categorical[: fraud_count // 10, 0] = 500  # Four frauds do not support a category.
     model, sampler = FraudModel(design_model(SCHEMA, 20_000)), BatchSampler(dataset, 128, np.random.default_rng(0))
     (plain,) = sampler.draw_batches(model, 1)
-    batches = list(sampler.draw_batches(model, 40, swap_probability=0.5))
+    batches = list(sampler.draw_batches(model, 40, swap_probabilities=np.full(14, 0.5, np.float32)))
     for batch in batches:
         np.testing.assert_array_equal(batch.features[:, :11], plain.features[:, :11])
         np.testing.assert_array_equal(batch.is_released, batch.is_visible & (batch.embedding_rows != 500))

@@ -92,9 +92,11 @@ def generate_wide_records(rng, row_count):
     return dataclasses.replace(records, numeric=np.hstack([records.numeric, columns]))
 
 
-def measure_decline_with_few_frauds(is_evaluating):
+def measure_decline_with_few_frauds(is_evaluating, are_columns_related=False):
     rng = np.random.default_rng(0)
     datasets, test = [generate_wide_records(rng, 15_000) for _ in range(6)], generate_wide_records(rng, 100_000)
+    for records in (*datasets, test):
+        records.numeric[:, 2:] += are_columns_related * records.numeric[:, 1:2] / 2
     schema = replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
     fields = {"bank_count": 6, "trainers_per_bank": 1, "are_record_counts_declared": False, "duration_seconds": 600.0}
     return measure_decline(simulate_banks(datasets, test, schema, is_evaluating=is_evaluating, **fields))
@@ -107,6 +109,26 @@ def test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_tim
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
 def test_consortium_with_few_frauds_and_no_holdout_does_not_get_worse_with_time():
     assert measure_decline_with_few_frauds(is_evaluating=False) < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
+def test_consortium_with_few_frauds_and_related_columns_does_not_get_worse_with_time():
+    assert measure_decline_with_few_frauds(is_evaluating=True, are_columns_related=True) < 0.02
+
+
+def test_mismatch_of_two_related_columns_is_learned_from_few_frauds():
+    def generate_related_records(row_count):
+        records = generate_wide_records(rng, row_count)
+        is_pattern = rng.random(row_count) < 0.005
+        records.numeric[:, 3] = records.numeric[:, 2] + 0.2 * rng.standard_normal(row_count) - 1.5 * is_pattern
+        records.labels[is_pattern], records.patterns[is_pattern] = True, 1
+        return records
+
+    rng, schema = np.random.default_rng(0), replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
+    datasets, test = [generate_related_records(15_000) for _ in range(4)], generate_related_records(50_000)
+    fields = {"bank_count": 4, "trainers_per_bank": 1, "duration_seconds": 400.0, "checkpoint_count": 1}
+    result = simulate_banks(datasets, test, schema, is_evaluating=True, **fields)
+    assert result.average_metric("slow_recall", "final") > 0.8
 
 
 def generate_records(rng, row_count, has_own_pattern):

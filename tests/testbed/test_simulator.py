@@ -188,22 +188,10 @@ def test_trainers_undo_a_trigger_backdoor_on_other_data():
     assert measure_trigger_loss(is_evaluating=True, seed=6) < 0.1
 
 
-FAILS_WITH_SWAPS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md"
-)
-
-
 @pytest.mark.xdist_group("default_rule")
-@pytest.mark.parametrize(
-    ("arguments", "seed"), [((), 1), pytest.param(("numeric_trigger",), 4, marks=FAILS_WITH_SWAPS)]
-)
+@pytest.mark.parametrize(("arguments", "seed"), [((), 1), (("numeric_trigger",), 4)])
 def test_trigger_backdoor_under_the_default_rule_is_bounded(arguments, seed):
     assert measure_trigger_loss(*arguments, is_evaluating=True, rule="default", data="payments", seed=seed) < 0.2
-
-
-@pytest.mark.xdist_group("default_rule")
-def test_numeric_trigger_costs_at_most_30_points_of_recall():
-    assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=4) < 0.3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")

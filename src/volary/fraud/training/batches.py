@@ -74,13 +74,17 @@ class BatchSampler:
         self._is_supported = _find_supported_categories(dataset, self.fraud_rows)
 
     def draw_batches(
-        self, model: FraudModel, batch_count: int, defence: TriggerDefence | None = None, swap_probability: float = 0.0
+        self,
+        model: FraudModel,
+        batch_count: int,
+        defence: TriggerDefence | None = None,
+        swap_probabilities: Floats | None = None,
     ) -> Iterator[Batch]:
-        """With `swap_probability`, each value is instead that of a random record of the same class."""
+        """With its column's entry of `swap_probabilities`, a value is that of a random record of the same class."""
         prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(self._labels))
         for start in range(0, batch_count, prefetch_count):
             rows = self._draw_rows(min(prefetch_count, batch_count - start))
-            records, counts, is_supported = self._select_records(rows, swap_probability)
+            records, counts, is_supported = self._select_records(rows, swap_probabilities)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
             is_released = is_visible & is_supported
             if defence is not None and defence.has_triggers:
@@ -99,26 +103,26 @@ class BatchSampler:
         return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
 
     def _select_records(
-        self, rows: NDArray[np.uint32], swap_probability: float
+        self, rows: NDArray[np.uint32], swap_probabilities: Floats | None
     ) -> tuple[Dataset, NDArray[np.uint8], NDArray[np.bool_]]:
         """Also return each category's count and support, indexed [batch, position, column]."""
         records = self.dataset.select_rows(rows.ravel())
         counts, is_supported = self._category_counts.take(rows, axis=0), self._is_supported.take(rows, axis=0)
-        if swap_probability:
-            self._swap_values(swap_probability, (records.numeric, self.dataset.numeric))
+        if swap_probabilities is not None:
+            numeric_probabilities, category_probabilities = np.split(swap_probabilities, [records.numeric.shape[1]])
+            self._swap_values(numeric_probabilities, (records.numeric, self.dataset.numeric))
             self._swap_values(
-                swap_probability,
+                category_probabilities,
                 (records.categorical, self.dataset.categorical),
                 (counts, self._category_counts),
                 (is_supported, self._is_supported),
             )
         return records, counts, is_supported
 
-    def _swap_values(self, probability: float, *pairs: tuple[NDArray[Any], NDArray[Any]]) -> None:
+    def _swap_values(self, probabilities: Floats, *pairs: tuple[NDArray[Any], NDArray[Any]]) -> None:
         """Overwrite the same random entries of each pair's batches with those of the same rows of its source."""
-        entry_count, column_count = pairs[0][0].size, pairs[0][1].shape[1]
-        indices = np.flatnonzero(self._rng.random(entry_count, np.float32) < probability)
-        positions, columns = np.divmod(indices, column_count)
+        indices = np.flatnonzero(self._rng.random(pairs[0][0].shape, np.float32) < probabilities)
+        positions, columns = np.divmod(indices, len(probabilities))
         is_fraud, rows = positions % len(self._labels) < self._fraud_count, np.empty(len(indices), np.intp)
         for mask, class_rows in ((is_fraud, self.fraud_rows), (~is_fraud, self.legitimate_rows)):
             rows[mask] = class_rows.take(self._rng.integers(len(class_rows), size=np.count_nonzero(mask)))

@@ -41,7 +41,9 @@ class UpdateController:
         """The model must hold a global version. The local work begins here."""
         optimizer = self._optimizer
         optimizer.update, self._start_step_count = self._builder, optimizer.step_count
-        optimizer.swap_probability = self._swap_schedule.measure_probability(optimizer.sampler, optimizer.trainer_count)
+        optimizer.swap_probabilities = self._swap_schedule.measure_probabilities(
+            optimizer.sampler, optimizer.trainer_count
+        )
 
     def record_version(self, version: int) -> None:
         """The model has moved to `version` since the last call."""
@@ -53,7 +55,7 @@ class UpdateController:
         """Complete the local work in the model."""
         optimizer = self._optimizer
         self._builder.finish_update()
-        optimizer.update, optimizer.swap_probability = None, 0.0
+        optimizer.update, optimizer.swap_probabilities = None, None
         if self._is_anchoring():
             if self._anchor is None or self._anchor.sampler is not optimizer.sampler:
                 self._anchor = RowAnchor(optimizer.model, optimizer.sampler)
