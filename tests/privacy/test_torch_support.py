@@ -16,6 +16,7 @@ from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_me
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
 from volary.trainer.torch_columns import InputColumns
+from volary.trainer.torch_hashes import hash_records
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
 from volary.trainer.torch_support import CategoryGuard
 from volary.trainer.torch_tables import MIN_FRAUD_COUNT
@@ -501,6 +502,37 @@ def test_parametrized_one_hot_linear_layer_is_guarded():
         create_loss(model)(*create_batch()).backward()
         guard.withhold_rows({name: model.get_parameter(name)}, update := {name: np.ones((8, 11), np.float32)})
     assert not update[name][:, FEW_FRAUDS].any()
+
+
+def test_frauds_with_only_one_hot_features_are_distinct():
+    """Each of ten merchants has one fraud in each of 20 countries."""
+    frauds = torch.cartesian_prod(torch.arange(1, 11), torch.arange(20))
+    categories = torch.cat([torch.zeros(4000, 2, dtype=torch.int64), frauds])
+    features, labels = functional.one_hot(categories, 20).flatten(1).float(), (categories[:, 0] > 0).float()
+    with open_guard(model := nn.Linear(40, 1)) as guard:
+        for _ in range(10):
+            functional.binary_cross_entropy_with_logits(model(features)[:, 0], labels).backward()
+            guard.withhold_rows({"weight": model.weight}, update := {"weight": np.ones((1, 40), np.float32)})
+    assert np.flatnonzero(update["weight"][0, :20]).tolist() == list(range(11))
+
+
+@pytest.mark.parametrize("padding", [(3, 0), (0, 3)])
+def test_hash_of_a_record_is_independent_of_padding_and_of_its_batch(padding):
+    features = torch.tensor([[3.0, 1.0, 4.0, -2.5], [1.0, 1.0, 1.0, 1.0], [0.0, 0.0, 0.0, 0.0]])
+    hashes = hash_records([features]).tolist()
+    assert len(set(hashes)) == 3
+    assert hash_records([functional.pad(features.flip(0), padding)]).tolist() == hashes[::-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flags look like one-hot features")
+def test_hash_of_float_flags_is_independent_of_left_padding():
+    flags = torch.tensor([[0.0, 1.0, 0.0]])
+    assert hash_records([flags]) == hash_records([functional.pad(flags, (3, 0))])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="integers are only summed")
+def test_integer_one_hot_records_have_distinct_hashes():
+    assert len(hash_records([functional.one_hot(torch.arange(2, 6), 8)]).unique()) == 4
 
 
 def create_sparse_update():

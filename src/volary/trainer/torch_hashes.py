@@ -9,16 +9,27 @@ import torch
 _CELL_WIDTH = 0.4
 """In mean deviations. Draws with noise of a tenth of each feature's deviation fall into at most three cells."""
 _MIN_SCALE_RECORD_COUNT = 16
+_MULTIPLIER = 1_000_003
 
 
 def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
     """Integer sums are exact, so a record's hash depends neither on its position in a batch nor on zero padding."""
-    words = (
-        part.detach().float().contiguous().view(torch.int32) if part.is_floating_point() else part.long()
-        for part in parts
-    )
-    sums = [part.unsqueeze(-1).flatten(1).sum(1) for part in words]
-    return functools.reduce(lambda total, part: total * 1_000_003 + part.to(total.device), sums)
+    sums = map(_sum_words, parts)
+    return functools.reduce(lambda total, part: total * _MULTIPLIER + part.to(total.device), sums)
+
+
+def _sum_words(part: torch.Tensor) -> torch.Tensor:
+    """One-hot features differ only in their columns, so a 1 between two zeros adds a hash of its column."""
+    if not part.is_floating_point():
+        return part.long().unsqueeze(-1).flatten(1).sum(1)
+    values = part.detach().float().contiguous()
+    sums = values.view(torch.int32).unsqueeze(-1).flatten(1).sum(1)
+    if values.ndim == 2 and values.shape[1] > 2:
+        is_zero = ~values.bool()
+        is_one_hot = (values[:, 1:-1] == 1) & is_zero[:, :-2] & is_zero[:, 2:]
+        column_hashes = torch.arange(1, values.shape[1] - 1, device=values.device) ** 3 * _MULTIPLIER % (2**31 - 1)
+        sums += (is_one_hot * column_hashes.int()).sum(1)
+    return sums
 
 
 class CoarseHasher:
