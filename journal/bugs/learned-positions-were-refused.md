@@ -8,6 +8,6 @@
 
 **Fix.** That test applies only if each of the 16 records reads at most four rows.
 
-**Open.** Positions of which a whole batch reads under half still count as a table, as in 0.8.0, and need `mark_public`.
+**Open.** Positions of which a whole batch reads under half still count as a table, as before that test existed, and need `mark_public`. The test's short sequences are an expected failure.
 
 **Tests.** `test_learned_positions_of_padded_sequences_are_no_table`.

@@ -556,16 +556,16 @@ def test_linear_layer_with_sparse_inputs_is_guarded():
 
 
 def test_compiled_module_runs_once_for_each_call():
-    class PenalizedNetwork(nn.Linear):
+    class PenalizedNetwork(nn.Sequential):
         def forward(self, features):
-            self.penalty = self.weight.square().sum() if self.training else None
-            return super().forward(features)
+            self.penalty = self[0].weight.square().sum() if self.training else None
+            return self[0](features)
 
     torch.compiler.reset()
-    with open_guard(model := PenalizedNetwork(2, 1)) as guard:
-        scores = torch.compile(model, backend="eager")(torch.randn(8, 2))
+    with open_guard(model := PenalizedNetwork(nn.Linear(2, 1))) as guard:
+        scores = torch.compile(model, backend="aot_eager", fullgraph=True)(torch.randn(8, 2))
         (scores.sum() + model.penalty).backward()
-        guard.withhold_rows({"weight": model.weight}, {"weight": np.ones((1, 2), np.float32)})
+        guard.withhold_rows({"weight": model[0].weight}, {"weight": np.ones((1, 2), np.float32)})
         assert not nn.modules.module._global_forward_hooks
 
 
@@ -598,15 +598,19 @@ def test_standardized_column_that_appears_late_is_an_indicator():
     assert columns.find_rare_indicators().tolist() == [True, False]
 
 
+SHORT_SEQUENCES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch reads few of the positions")
+
+
+@pytest.mark.parametrize("max_length", [50, pytest.param(20, marks=SHORT_SEQUENCES)])
 @pytest.mark.parametrize("has_mask", [False, True])
-def test_learned_positions_of_padded_sequences_are_no_table(has_mask):
+def test_learned_positions_of_padded_sequences_are_no_table(has_mask, max_length):
     def compute_scores(sequences, padding):
         mask = padding if has_mask else torch.arange(64) < padding[:, None]
         return ((sequences + model.positions).tanh().sum(2) * mask).sum(1)
 
     (model := nn.Module()).positions, model.forward = nn.Parameter(torch.zeros(64, 2)), compute_scores
     for shift in range(4):
-        lengths = torch.tensor([2, 3, 10, 50] * 4).roll(shift)
+        lengths = torch.tensor([2, 3, 10, max_length] * 4).roll(shift)
         padding = torch.arange(64) < lengths[:, None] if has_mask else lengths
         with open_guard(model) as guard:
             model(torch.rand(16, 64, 2), padding).square().sum().backward()
