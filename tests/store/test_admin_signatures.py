@@ -275,6 +275,19 @@ async def test_change_is_not_written_after_a_write_that_may_outdate_its_proof(cl
         assert not await ledger.seal_rollback(rollback, bytes(32), ledger.view.seal.rule_version, 0.0, approval)
 
 
+@pytest.mark.parametrize("is_committed", [False, True])
+async def test_replica_without_a_saved_state_gives_up_only_an_uncommitted_rollback(cluster, is_committed):
+    if is_committed:
+        assert await roll_back(cluster, 1) == 3
+    await write_values(cluster.replicas[0], {CONTROL_KEY: encode_object(Control(rollback_pairs=((3, 1),)))})
+    await cluster.stop_replica(0)
+    (cluster.configs[0].data_directory / "verified_changes").unlink()
+    await cluster.start_replicas(0)
+    assert (await cluster.replicas[0].ledger.refresh()).control.rollbacks == {3: 1}
+    await write_values(cluster.replicas[0], {CONTROL_KEY: encode_object(Control())})
+    assert (await cluster.replicas[0].ledger.refresh()).control.rollbacks == ({3: 1} if is_committed else {})
+
+
 async def test_number_of_a_rollback_is_near_the_head(cluster, monkeypatch):
     """A saved number above the clock would make `volary store restore sign` fail."""
     monkeypatch.setattr(

@@ -3,7 +3,7 @@
 Invariant: once the ledger has SIGNING_RULE_VERSION, the pins change only to an admin's list with a higher number, or
 by a merge with one of the same number. Each new rollback has an admin's unused approval, and is removed only if the
 chain refutes it. The admin is listed in a roster that this replica has not seen superseded. That holds across a
-restart. A replica without a saved state starts from the ledger's.
+restart. A replica without a saved state starts from the ledger's, whose uncommitted rollback can still be withdrawn.
 """
 
 import asyncio
@@ -63,6 +63,8 @@ class VerifiedChanges(msgspec.Struct, frozen=True):
     requires_signatures: bool = False
     unconfirmed_pairs: tuple[tuple[int, int], ...] = ()
     """The approved rollbacks that have not been compared with their manifests yet."""
+    adopted_pair: tuple[int, int] | None = None
+    """A rollback that this replica started with, before its commit. It may be unsigned, and then is withdrawn."""
 
 
 def encode_pin_values(pin_list: PinList, proof: bytes) -> dict[str, bytes]:
@@ -117,6 +119,9 @@ class AdminVerifier:
             is_required = view.saved_rule_version >= SIGNING_RULE_VERSION
             pairs = view.control.rollback_pairs
             verified = replace(verified, pin_list=pin_list, rollback_pairs=pairs, requires_signatures=is_required)
+            verified = replace(verified, adopted_pair=max(pairs, default=None))
+        if verified.adopted_pair and verified.adopted_pair[0] <= view.head.version:
+            verified = replace(verified, adopted_pair=None)
         self.verified = verified = replace(
             verified, min_roster_number=max(verified.min_roster_number, view.roster.number)
         )
@@ -228,6 +233,9 @@ class AdminVerifier:
 
     async def _filter_control(self, values: Mapping[str, bytes], head_version: int) -> bytes:
         control = decode_object(values[CONTROL_KEY], Control)
+        if (adopted_pair := self.verified.adopted_pair) and adopted_pair not in control.rollback_pairs:
+            pairs = tuple(pair for pair in self.verified.rollback_pairs if pair != adopted_pair)
+            self.verified = replace(self.verified, rollback_pairs=pairs, adopted_pair=None)
         for version, restored_version in sorted(set(control.rollback_pairs) - set(self.verified.rollback_pairs)):
             try:
                 if not (data := values.get(f"{ROLLBACK_PREFIX}{version}")):
