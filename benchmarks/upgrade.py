@@ -200,7 +200,7 @@ def check_commits_without(nodes, checkout, member_id):
 
 def run_phases(nodes, options, member_ids):
     """Return the pins, and by role the Unix time at which its upgrade began."""
-    pins, old_checkout, upgrade_times = [], options.old_checkout, {}
+    pins, old_checkout, upgrade_times, upgraded_ids = [], options.old_checkout, {}, set()
     for _ in range(3):
         time.sleep(options.initial_seconds / 3)
         pins.append(pin_head(old_checkout))
@@ -213,8 +213,10 @@ def run_phases(nodes, options, member_ids):
                 if role == "store":
                     check_commits_without(nodes, old_checkout, member_id)
                 nodes.restart_node(NEW_CHECKOUT, member_id)
+                upgraded_ids.add(member_id)
                 if role in ("store", "storage"):
-                    pins.append(pin_head(old_checkout))
+                    # Once every replica is upgraded, a pin needs the signature that only the new command sends.
+                    pins.append(pin_head(NEW_CHECKOUT if upgraded_ids >= REPLICA_URLS.keys() else old_checkout))
             if role == "store" and member_ids_of_step == role_ids[::2]:
                 check_commits_without(nodes, old_checkout, role_ids[0])
                 nodes.restart_node(NEW_CHECKOUT, role_ids[0])

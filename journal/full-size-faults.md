@@ -51,3 +51,11 @@ Other work shared the 32 cores, above all during the start.
 ## The second question for separate machines
 
 Does the aggregator keep up at full size [with its fix](bugs/aggregator-waited-for-round-trips.md), and what do the later fixes cost there: the signed pins, the push quota, and the trainers' confirming requests?
+
+The same seed and layout, for 100 s with the wiped replica, on other machines: it exited with 0. **The aggregator verified all 75 versions,** but was 13 behind at 95 s and used most of one core, so a longer run at this rate could still lose some.
+The model held 80% from 29 s instead of 36 s, and 90% from 69 s instead of 71 s; the median acknowledgement took 0.44 s instead of 0.53 s. These machines were faster, so that shows no gain, and no large cost. A signed `volary pin` took 3.8 s.
+
+## `faults.toml` and `storage_faults.toml` after those fixes
+
+`storage_faults.toml` passed on seed 714391. `faults.toml` ran twice on seed 76391, and kept every promise both times. The first run, at a load average of over 100 on 32 cores, **exited with 1**: two wiped replicas were not `ready` after 60 s.
+Their wipe had started 13 s late, so that minute also held two losses of the majority, three full disks and a power loss. The test bed looks for a quorum only when the minute ends, instead of counting the time without one. The second run, at about half of that load, passed.

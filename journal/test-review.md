@@ -198,3 +198,15 @@ The test that a commit frees a node's child now waits for the session of the fir
 ## Review of the last bug fixes
 
 An independent reviewer (a model) read the tests that were changed at the end of the speed work and by the later fixes. No limit, seed or duration of a fault test had changed.
+
+| Finding | Result |
+|---|---|
+| The fixtures deleted the record of a restart within one boot, so no older fault test took that path | Five now run both ways. `test_wal_scrub.py` does not |
+| The test bed's kill of every replica no longer passed the start gate | It deletes the records |
+| An expected failure raised another error if the honest signers were 1 s late | The adversary no longer takes its turn |
+| A comparison was switched off for the interleaving test, and its invariant let an amendment remove any mark | Both are restored, without a second review |
+| `test_step_overlap.py` accepted any ended session, and the mutation test had lost streamed inventories | Restored |
+| `test_full_disk.py` requires one replica to evict instead of two, and no longer that the head's updates stay | Open. Eviction takes whole segments |
+| No preloading below K = 32, and the replica's earlier mid-step point | Open, and recorded with those changes |
+
+`test_promises_hold_under_faults` passed 20 of 20 times on busy cores.
