@@ -8,7 +8,7 @@ A version itself needs over 20 round trips in sequence. These waits exceed the t
 
 **Fix.** The report is published beside the recomputations. Up to eight versions are downloaded at a time, as many as fit into 1 GiB by the size of the last one. Their steps run one at a time.
 
-With 150 ms added to each request, a backlog of 16 small versions on four storage nodes took 6.6 s instead of 40.5 s (one run each). The full size was not measured again.
+With 150 ms added to each request, a backlog of 16 small versions on four storage nodes took 6.6 s instead of 40.5 s (one run each). At [full size](../full-size-faults.md#the-second-question-for-separate-machines) it verified 75 of 75 versions, instead of about one in three.
 
 **Not fixed.** An aggregator whose link or cores are too slow still leaves gaps. Retention cannot wait for it, or a stopped one would fill the disks.
 

@@ -69,11 +69,18 @@ The `numeric_trigger` test is within its limit again. An expected failure with `
 - A step took 0.28 ms at a probability of 0.05 and 0.38 at 0.5, instead of 0.24. The measurement takes 0.8 ms per update. The search for dependences takes 0.1 s with 32 columns and 1.8 s with 256, once per refresh. Both are skipped where the limit is 0.
 - Recall on a conjunction of independent columns that is newer than the holdout is 70 instead of 73 to 76.
 
+## A dependence within a rare category
+
+A second independent tester (a model) ran four real banks of about 220 frauds. Swapping gained in 20 of 21 pairs of runs, by up to 14 points, but still erased "an unusual amount for this category" if the category had 1% of the records:
+that pattern's AUPRC fell from 51, 61 and 72 to 4, 20 and 18, and a new such pattern cost up to 17 points overall. The scores of dependence were means over all records.
+The search now also takes the mean within each category, and within each range of 64 sampled numbers. On the tester's first two seeds the pattern has 91 and 99, and the new one 95 and 98 (68 and 70 without swapping).
+Two other cases, one run each, kept most of their gain: 35 and 19 overall, against 25 and 12 without swapping. A dependence in under about 0.15% of the records stays unseen, and is an expected failure. No tester has tried this version.
+
 ## Still open
 
 **If most columns depend on each other, as they probably do in real data, little is swapped, and the model still falls:** by 8.4 points in the test below. Swapping dependent columns as groups would not help where they form one group.
 A trainer with under two held-out frauds, under 1,000 legitimate records, over 256 columns or a privacy policy swaps nothing, nor does a loop of your own. The limit is 0 from about 100,000 frauds in all, and near it for `standin.toml`,
-whose fall of 2.8 points was not measured again. `benchmarks.upgrade` did not reach its upgraded trainers in the one run that was tried. Simulated trainers have a holdout only with `is_evaluating`, so the other simulations do not swap.
+whose fall of 2.8 points was not measured again. Simulated trainers have a holdout only with `is_evaluating`, so the other simulations do not swap.
 
 **Tests.** `tests/fraud/test_swapping.py`. In `tests/testbed/test_honest_runs.py`, `test_consortium_with_few_frauds_*` fall by 0.7 points, and by 8.9 without a holdout and 8.4 with related columns, which are expected failures.
 `test_mismatch_of_two_related_columns_is_learned_from_few_frauds` has a recall of 1.0, and 0.11 if every column is swapped.

@@ -96,6 +96,22 @@ def test_dependent_columns_are_found(relation, expected):
     assert np.flatnonzero(~find_independent_columns(dataset, np.arange(len(dataset)), rng)).tolist() == expected
 
 
+@pytest.mark.parametrize("is_numeric", [False, True])
+@pytest.mark.parametrize(
+    "share",
+    [0.01, 0.005, pytest.param(0.0005, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="too rare"))],
+)
+def test_dependence_within_a_rare_category_or_a_tail_is_found(share, is_numeric):
+    dataset = generate_records(2, 0, 50_000)
+    is_rare = dataset.numeric[:, 1] > np.quantile(dataset.numeric[:, 1], 1 - share)
+    dataset.numeric[is_rare, 0] -= 6
+    if not is_numeric:
+        dataset.categorical[is_rare, 0] = 3
+        dataset.numeric[:, 1] = np.random.default_rng(3).standard_normal(len(dataset))
+    is_independent = find_independent_columns(dataset, np.arange(len(dataset)), np.random.default_rng(0))
+    assert np.flatnonzero(~is_independent).tolist() == [0, 1 if is_numeric else 12]
+
+
 def test_trainer_with_few_legitimate_records_swaps_nothing():
     assert measure_probability(train_model(generate_records(0, 60, 500)), generate_records(1, 30, 100)) == 0
 

@@ -33,6 +33,8 @@ MEASUREMENT_WEIGHT = 0.3
 """Of each update's measurement in the moving average."""
 MAX_DEPENDENCE_SCORE = 4.5
 """In standard errors of a correlation."""
+MAX_GROUP_SCORE = 5.5
+"""In standard errors of a group's mean. It is higher, since there are many groups."""
 MIN_LEGITIMATE_COUNT = 1000
 """Fewer records could hide a dependence."""
 MAX_COLUMN_COUNT = 256
@@ -41,6 +43,7 @@ MAX_COLUMN_COUNT = 256
 _PAIR_COUNT = 64
 _DEPENDENCE_ROW_COUNT = 8192
 _MAX_STANDARD_SCORE = 2.0
+_NUMERIC_GROUP_SIZE = 64
 
 
 class SwapSchedule:
@@ -113,6 +116,7 @@ def find_independent_columns(
 
     A value is described by its rank, that rank's distance from the median, and its frequency. These are correlated
     between two columns, and between adjacent records in the order of another column. The second finds any function.
+    Their means within each category, and each narrow range of a number, find a dependence that only few records have.
     """
     records = dataset.select_rows(rng.choice(rows, min(len(rows), _DEPENDENCE_ROW_COUNT), replace=False))
     # Copies of a record, whose identifiers may be substituted, would look like a dependence.
@@ -131,9 +135,21 @@ def find_independent_columns(
     values *= math.sqrt(len(records)) / np.maximum(np.linalg.norm(values, axis=0), 1)
     values.clip(-_MAX_STANDARD_SCORE, _MAX_STANDARD_SCORE, out=values)  # Or two rare ties in one record would suffice.
     products = np.abs(values.T @ values).reshape(len(columns), 3, len(columns), 3).max(axis=(1, 3))
+    group_scores = np.zeros_like(products)
     for index, column in enumerate(columns):
-        ordered = values.take(np.argsort(column, kind="stable"), axis=0)
+        ordered = values.take(order := np.argsort(column, kind="stable"), axis=0)
+        group_size = _NUMERIC_GROUP_SIZE if index < records.numeric.shape[1] else 1
+        groups = column[order].searchsorted(column[order]) // group_size
+        group_scores[index] = _compute_group_scores(ordered, groups).reshape(-1, 3).max(axis=1)
         adjacent = np.einsum("ij,ij->j", ordered[1:], ordered[:-1]).reshape(-1, 3).max(axis=1)
         products[index] = np.maximum(products[index], adjacent)
-    np.fill_diagonal(products, 0)
-    return np.asarray(np.maximum(products, products.T).max(axis=1) < MAX_DEPENDENCE_SCORE * math.sqrt(len(records)))
+    is_dependent = (products >= MAX_DEPENDENCE_SCORE * math.sqrt(len(records))) | (group_scores >= MAX_GROUP_SCORE)
+    np.fill_diagonal(is_dependent, False)
+    return np.asarray(~(is_dependent | is_dependent.T).any(axis=1))
+
+
+def _compute_group_scores(values: Floats, groups: NDArray[np.intp]) -> Floats:
+    """Return, for each column of `values`, the largest deviation of a group's mean. `groups` is sorted."""
+    _, starts, counts = np.unique(groups, return_index=True, return_counts=True)
+    sums = np.add.reduceat(values - values.mean(axis=0), starts)
+    return np.asarray(np.abs(sums / np.sqrt(counts, dtype=np.float32)[:, None]).max(axis=0))
