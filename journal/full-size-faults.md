@@ -59,3 +59,8 @@ The model held 80% from 29 s instead of 36 s, and 90% from 69 s instead of 71 s;
 
 `storage_faults.toml` passed on seed 714391. `faults.toml` ran twice on seed 76391, and kept every promise both times. The first run, at a load average of over 100 on 32 cores, **exited with 1**: two wiped replicas were not `ready` after 60 s.
 Their wipe had started 13 s late, so that minute also held two losses of the majority, three full disks and a power loss. The test bed looks for a quorum only when the minute ends, instead of counting the time without one. The second run, at about half of that load, passed.
+
+## The cost of those fixes with 60 trainers
+
+`benchmarks/time_to_target.py` for 60 s on seeds 4411 to 4413, in turn with release 0.8.0 on a quiet machine. 80% held after 7.1, 7.6 and 7.1 s, against 13.6, 11.8 and 11.1 s for 0.8.0, and 7.2 to 7.6 s before these fixes.
+The acknowledgement p99 was 0.61, 0.20 and 1.26 s, against 0.30, 0.19 and 0.14 s for 0.8.0, and about 0.2 s before these fixes. That was not investigated.

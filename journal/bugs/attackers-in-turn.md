@@ -30,7 +30,7 @@ and 15 to 23 at honest banks with 1,200 simulated ones. No alarm fired.
 The rows for 120 and 1,200 trainers had a largest boost of 1. [Robustness](../../docs/robustness.md#results) has the final rule on a fresh seed.
 
 On real processes, with the tester's three scripts (80 trainers, seed 11, one run each), the pooled loss and the mean at honest banks were 1.8 and 1.5 for shrinking (before: 6.9 and 5.6), 2.3 and 1.7 for negated updates (6.3 and 5.7),
-and 3.6 and 0.9 for ascents (4.2 and 1.4). **Two of the three still break the promise.**
+and 3.6 and 0.9 for ascents (4.2 and 1.4). **Two of the three still broke the promise.** With the [joint bound](../joint-bound.md), an independent tester (a model) measured 0.9 and 1.1 for negated updates, and 0.3 and -0.8 for ascents, one run each.
 
 **Why 1.3.** With a largest boost of 1, a steady trainer whose intervals alternate between two and three buffers loses a tenth of its force, and an attacker in every buffer loses none.
 The trigger backdoor below then cost 14.7 points on average, against 11.7.
