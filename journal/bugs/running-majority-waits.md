@@ -34,7 +34,29 @@ and the last run's ID is also saved in `store.founded/`. A replica that cannot w
 
 **Costs.** Two or three system calls for each message from etcd, and one more checkpoint at its start.
 
-**Limits.** A hypervisor that advances that clock over a revert defeats the comparison within those 30 s, as it does for a paused member. A run of 0.8.0 writes no record, so a downgrade, a revert to just
-before it and an upgrade within 30 s would pass. So would one run that shares neither `/dev/shm` nor `store.founded/` with those around it. A stop of over 30 s still waits, since the others are fenced by then.
+**Limits.** A hypervisor that advances that clock over a revert defeats the comparison within those 30 s, as it does for a paused member. A stop of over 30 s still waits, since the others are fenced by then.
 
 **Tests.** `tests/store/test_process_restart.py`. The other tests' stops now delete the record, so that they still model reboots.
+
+## A run that leaves no local evidence
+
+A run of 0.8.0 changes neither file. Nor, in effect, does a run with another `/dev/shm`, if its `store.founded/` is another one too, or is reverted with the volume.
+After a revert to just before such a run, the earlier record was still valid, and a restart within 30 s lost that run's writes. A developer (a model) found this by reading.
+
+**Fix, partial.** Every run asks all its peers for their reports before it starts etcd. A request now says whether its sender has a valid record, and each replica reports when each peer last asked without one.
+It keeps those times in its own record, and without a record it reports its own start. A restarted member admits only the peers whose time for it precedes its last barrier.
+
+| Other design | Why not |
+|---|---|
+| A run that cannot invalidate the record waits 30 s | 0.8.0 does not wait. And with `store.founded/` on the data volume, every start in a new container would wait |
+| Resume only if no peer's log is ahead | A follower usually lags by an entry, so most restarts would wait again |
+| A file in the directory that stops 0.8.0 | An upgrade could not be undone before rule version 9 begins |
+| The serving peer tells a majority before it admits a member | Every start would depend on more peers, and those of 0.8.0 could not take part |
+
+**Still open.** If that run reaches only the other holder, the third replica sees the same messages with and without it, and the reverted replica has the same files.
+No rule at those two can tell the histories apart. Undoing the restart rule would close the window, but each crash beside an absent replica would again stop the store. That takes two ordinary faults; the window takes
+an unsupported start, a partition, a revert and a crash within 30 s. So the rule stays.
+
+**Costs.** One time per peer in each report. A restarted member does not count a peer that has rebooted since the member stopped.
+
+**Test.** `test_record_is_void_after_a_run_that_left_no_local_evidence`, whose case `cut_off` is expected to fail.

@@ -20,7 +20,7 @@ from volary.store.supervisor.wal import list_segments
 
 pytestmark = pytest.mark.integration
 
-BARRIER = LastBarrier(1.0, {})
+BARRIER = LastBarrier(1.0, {}, {})
 WRITER_PROGRAM = "import os, sys\nfor line in sys.stdin:\n    exec(line)\n    print(flush=True)"
 
 
@@ -78,8 +78,8 @@ async def test_log_that_lacks_only_the_last_write_does_not_vote(tmp_path, is_lea
         await leader.put("saved")
         await asyncio.gather(reverted.kill(keeps_memory=True), holder.kill(keeps_memory=True))
         revert_directory(reverted.directory, backup)
-        for replica in (reverted, outdated):
-            replica.start()
+        reverted.start()
+        outdated.start(skips_gate=True)
         await wait_until(lambda: outdated.supervisor.pid)
         await assert_waits_for(reverted, holder)
         holder.start()
@@ -110,6 +110,7 @@ async def test_record_is_void_after_a_run_with_another_shared_memory(tmp_path, m
         reverted, holder, outdated = await start_cluster(cluster)
         await reverted.kill(keeps_memory=True)
         backup = reverted.copy_directory()
+        reverted.unreachable_ids = [outdated.member_id]  # Only `store.founded/` then shows the run.
         with monkeypatch.context() as patch:
             patch.setattr(run_record, "SHARED_MEMORY_DIRECTORY", tmp_path)
             reverted.start()
@@ -118,9 +119,54 @@ async def test_record_is_void_after_a_run_with_another_shared_memory(tmp_path, m
         await holder.put("saved")
         await asyncio.gather(reverted.kill(keeps_memory=True), holder.kill())
         revert_directory(reverted.directory, backup)
-        for replica in (reverted, outdated):
-            replica.start()
+        reverted.unreachable_ids = []
+        reverted.start()
+        outdated.start(skips_gate=True)
         await wait_until(lambda: outdated.supervisor.pid)
+        await assert_waits_for(reverted, holder)
+
+
+def start_without_run_record(replica, monkeypatch):
+    """Like release 0.8.0, this run changes neither the record nor `store.founded/`."""
+    with monkeypatch.context() as patch:
+        patch.setattr(run_record, "SHARED_MEMORY_DIRECTORY", replica.directory / "absent")
+        replica.start()
+    replica.supervisor._last_run_path = replica.directory / "last-run"
+
+
+@pytest.mark.parametrize(
+    "peer_state",
+    [
+        "restarted",
+        "running",
+        pytest.param(
+            "cut_off",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="journal/bugs/running-majority-waits.md"
+            ),
+        ),
+    ],
+)
+async def test_record_is_void_after_a_run_that_left_no_local_evidence(tmp_path, monkeypatch, peer_state):
+    async with EtcdCluster(tmp_path, fence_timeout=600, checkpoint_seconds=600) as cluster:
+        reverted, holder, outdated = await start_cluster(cluster)
+        await reverted.kill(keeps_memory=True)
+        backup = reverted.copy_directory()
+        reverted.unreachable_ids = [outdated.member_id] if peer_state == "cut_off" else []
+        start_without_run_record(reverted, monkeypatch)
+        await wait_until(lambda: reverted.supervisor._member and reverted.supervisor._member.is_voter)
+        if peer_state != "running":
+            await outdated.kill(keeps_memory=True)
+            await holder.put("saved")
+        await asyncio.gather(reverted.kill(keeps_memory=True), holder.kill())
+        revert_directory(reverted.directory, backup)
+        reverted.unreachable_ids = []
+        for replica in (reverted, outdated):
+            if not replica.is_up:
+                replica.start()
+        await wait_until(lambda: outdated.supervisor.pid)
+        if peer_state == "cut_off" and "saved" not in await reverted.read_keys():
+            pytest.fail("an acknowledged write is lost")
         await assert_waits_for(reverted, holder)
 
 

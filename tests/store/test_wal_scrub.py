@@ -1,5 +1,6 @@
 """Damage to earlier records of a running member's WAL is repaired before a restart needs them."""
 
+import asyncio
 import errno
 import os
 import shutil
@@ -7,9 +8,11 @@ from collections import Counter
 
 import pytest
 
+from tests.store.test_process_restart import start_cluster
 from tests.store.test_supervisor_directory import LogWriter
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
+from volary.protocol.errors import UnavailableError
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.wal import list_segments, read_checksum
 
@@ -32,6 +35,24 @@ async def test_member_rejoins_after_damage_to_an_earlier_record(tmp_path):
         await wait_until(lambda: damaged.supervisor.rejoin_count)
         assert await damaged.read_keys() == {"earlier", "later"}
         assert [replica.supervisor.rejoin_count for replica in others] == [0, 0]
+
+
+@pytest.mark.parametrize("keeps_memory", [False, True])
+async def test_member_that_restarts_with_undetected_damage_waits_for_the_other_holder(tmp_path, keeps_memory):
+    async with EtcdCluster(tmp_path, fence_timeout=600, checkpoint_seconds=600) as cluster:
+        damaged, holder, outdated = await start_cluster(cluster)
+        await outdated.kill(keeps_memory)
+        await damage_earlier_record(damaged)
+        await asyncio.gather(damaged.kill(keeps_memory), holder.kill(keeps_memory))
+        for replica in (damaged, outdated):
+            replica.start()
+        await damaged.wait_for_reason("the directory is suspect")
+        with pytest.raises(UnavailableError):
+            await outdated.read_keys(timeout=2)
+        assert damaged.supervisor.pid is None
+        holder.start()
+        for replica in cluster:
+            assert await replica.read_keys() == {"earlier", "later"}
 
 
 @pytest.mark.parametrize("replica_count", [1, 2, 3])

@@ -71,7 +71,9 @@ class Fence:
             self._deadline = max(self._deadline, self._barrier_deadline)
             self.previous_barrier = None
             if self.run_record is not None:
-                self.run_record.save_barrier(LastBarrier(start_time, self._peers.clock_offsets))
+                self.run_record.save_barrier(
+                    LastBarrier(start_time, self._peers.clock_offsets, self._peers.start_times)
+                )
 
     def admit_learner(self) -> None:
         """A new etcd ID has acknowledged nothing."""
@@ -81,7 +83,9 @@ class Fence:
     async def collect_reports(self) -> dict[str, Report]:
         """Return the reports for `evaluate_gate`, with the own."""
         self._request_time = read_clock()
-        return await self._peers.collect_reports(checks_requester=True) | {self._peers.member_id: self._create_report()}
+        has_run_record = self.run_record is not None or self.previous_barrier is not None
+        reports = await self._peers.collect_reports(checks_requester=True, has_run_record=has_run_record)
+        return reports | {self._peers.member_id: self._create_report()}
 
     async def evaluate_gate(self, reports: Mapping[str, Report]) -> GateDecision:
         """An admission lasts from the time at which `collect_reports` requested `reports`."""
@@ -101,7 +105,7 @@ class Fence:
             self._admitted_urls = decision.peer_urls
             self._deadline = max(self._barrier_deadline, self._request_time + self._timeout)
         elif isinstance(decision, Wait) and (barrier := self.previous_barrier) and not self._peers.refusals:
-            peer_ids = select_continuous_peers(barrier, self._peers.clock_offsets) & reports.keys()
+            peer_ids = select_continuous_peers(self._peers.member_id, barrier, self._peers.clock_offsets, reports)
             deadline = barrier.start_time + self._timeout
             if max(read_clock(), self._deadline) <= deadline and len(peer_ids) + 1 >= get_majority(len(urls)):
                 self._admitted_urls, self._deadline = frozenset(urls[key] for key in peer_ids), deadline

@@ -11,6 +11,7 @@ No timeout overrides this, and a replica that cannot read its log has not answer
 blocking the second case, it is removed from etcd. A member leaves etcd only on the evidence of a majority.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -49,18 +50,25 @@ class LastBarrier:
     """Of `read_clock`."""
     clock_offsets: dict[str, ClockOffset]
     """By member ID, as last measured before it."""
+    start_times: dict[str, float]
+    """As in the own `Report`. They are also saved between barriers."""
 
 
-def select_continuous_peers(barrier: LastBarrier, clock_offsets: Mapping[str, ClockOffset]) -> set[str]:
-    """Return the peers whose clocks have kept pace with the own since `barrier`.
+def select_continuous_peers(
+    member_id: str, barrier: LastBarrier, clock_offsets: Mapping[str, ClockOffset], reports: Mapping[str, Report]
+) -> set[str]:
+    """Return the peers that since `barrier` have kept pace with the own clock, and seen no other run of `member_id`.
 
     The clock of a VM that was reverted with its memory lags by the snapshot's age. Such a peer passes no gate itself.
+    A run of 0.8.0, or with another /dev/shm, leaves the record valid for a revert to just before that run.
     """
     return {
         key
         for key, new in clock_offsets.items()
         if (old := barrier.clock_offsets.get(key))
         and max(old.min_seconds, new.min_seconds) - min(old.max_seconds, new.max_seconds) <= _MAX_CLOCK_DRIFT_SECONDS
+        and key in reports
+        and reports[key].start_times.get(member_id, math.inf) - new.min_seconds <= barrier.start_time
     }
 
 

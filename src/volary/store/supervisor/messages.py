@@ -61,6 +61,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """It runs, but could not restart, and rejoins once the quorum does not need it."""
     clock_time: float | None = None
     """Of `read_clock`. Release 0.8.0 sends none."""
+    start_times: dict[str, float] = {}
+    """By peer, of `read_clock`: since then it has asked only with `has_run_record`."""
 
 
 class ClockOffset(NamedTuple):
@@ -105,6 +107,8 @@ class GetReport(msgspec.Struct, frozen=True, tag=True):
 
     checks_requester: bool = False
     """Refuse a requester that is not the process at its replica's `url`."""
+    has_run_record: bool = False
+    """If false with `checks_requester`, the requester may begin a run that its earlier run record does not cover."""
 
 
 class ProbeReplica(msgspec.Struct, frozen=True, tag=True):

@@ -56,6 +56,8 @@ class SupervisorPeers:
         """By peer: its answer to the last report request with `checks_requester`, if that was an error."""
         self.clock_offsets: dict[str, ClockOffset] = {}
         """By peer, from its last report."""
+        self.start_times = dict.fromkeys(get_replicas(), read_clock())
+        """For the own `Report`. What an earlier process has seen is unknown without its run record."""
         self._call_peer = call_peer
         self._settings = settings
 
@@ -63,10 +65,10 @@ class SupervisorPeers:
         """Return the etcd peer URL of each replica in the local roster, by member ID."""
         return {key: member.peer_url for key, member in self.get_replicas().items() if member.peer_url is not None}
 
-    async def collect_reports(self, checks_requester: bool = False) -> dict[str, Report]:
+    async def collect_reports(self, checks_requester: bool = False, has_run_record: bool = False) -> dict[str, Report]:
         """Return the reports of the other replicas that answer in time, by member ID."""
         peer_ids = [peer_id for peer_id in self.get_peer_urls() if peer_id != self.member_id]
-        reports = await asyncio.gather(*(self.fetch_report(peer_id, checks_requester) for peer_id in peer_ids))
+        reports = await asyncio.gather(*(self.fetch_report(key, checks_requester, has_run_record) for key in peer_ids))
         return {peer_id: report for peer_id, report in zip(peer_ids, reports, strict=True) if report is not None}
 
     async def request_operation(self, reports: Mapping[str, Report], operation: MembershipOperation) -> Membership:
@@ -117,12 +119,14 @@ class SupervisorPeers:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.ledger_state
 
-    async def fetch_report(self, peer_id: str, checks_requester: bool = False) -> Report | None:
+    async def fetch_report(
+        self, peer_id: str, checks_requester: bool = False, has_run_record: bool = False
+    ) -> Report | None:
         # The peer may itself wait for a report, from the requester.
         timeout = self._settings.report_timeout * (1.5 if checks_requester else 1)
         request_time = read_clock()
         try:
-            reply = await self._send_request(peer_id, GetReport(checks_requester), timeout)
+            reply = await self._send_request(peer_id, GetReport(checks_requester, has_run_record), timeout)
         except UnavailableError:
             reply = Reply()
         if reply.report is not None and (peer_time := reply.report.clock_time) is not None:
@@ -149,7 +153,7 @@ class SupervisorPeers:
         A clone of the memory has the same `instance_id`, so a new one is drawn.
         """
         self.instance_id = secrets.token_hex(16)
-        operation, timeout = GetReport(checks_requester=True), 1.5 * self._settings.report_timeout
+        operation, timeout = GetReport(checks_requester=True, has_run_record=True), 1.5 * self._settings.report_timeout
 
         async def is_other_process_found(peer_id: str) -> bool:
             with contextlib.suppress(UnavailableError):

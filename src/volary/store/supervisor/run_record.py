@@ -4,6 +4,8 @@ Invariant: a barrier is read back only in the same boot, and for a log that has 
 """
 
 import contextlib
+import copy
+import dataclasses
 import os
 import time
 from collections.abc import Iterator
@@ -40,8 +42,13 @@ class RunRecord:
         self.descriptor = descriptor
         self._run_id = run_id
         self._boot_id = boot_id
+        self._barrier: LastBarrier | None = None
+
+    def save_start_times(self, start_times: dict[str, float]) -> None:
+        self.save_barrier(self._barrier and dataclasses.replace(self._barrier, start_times=start_times))
 
     def save_barrier(self, barrier: LastBarrier | None) -> None:
+        self._barrier = copy.deepcopy(barrier)
         data = msgspec.json.encode(_State(self._run_id, self._boot_id, barrier))
         os.pwrite(self.descriptor, data.ljust(_SIZE - SLOTS_SIZE), SLOTS_SIZE)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import logging
 import math
@@ -239,6 +240,8 @@ class EtcdSupervisor:
                 # A cold start must survive a link that works in one direction only.
                 is_serving = self._member is not None and self._member.is_serving
                 await self._peers.check_instance(request.member_id, request.instance_id, is_answer_required=is_serving)
+                if not request.operation.has_run_record:
+                    self._record_peer_start(request.member_id)
             if self._member is not None and not self._member.is_serving:
                 await asyncio.to_thread(self._directory.refresh_summary)
             return Reply(report=self._create_report() if self._is_inspected else None)
@@ -255,6 +258,15 @@ class EtcdSupervisor:
             with contextlib.suppress(OSError):
                 await member.save_members()
         return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
+
+    def _record_peer_start(self, member_id: str) -> None:
+        """Between two runs of etcd the own record cannot be updated, so it is deleted."""
+        self._peers.start_times[member_id] = read_clock()
+        if self._fence.run_record is not None:
+            self._fence.run_record.save_start_times(self._peers.start_times)
+        elif self._is_inspected:
+            with contextlib.suppress(OSError):
+                self.run_record_path.unlink()
 
     def _create_report(self) -> Report:
         is_running = self._member is not None
@@ -277,6 +289,7 @@ class EtcdSupervisor:
             has_io_error=self._directory.has_io_error,
             has_damaged_log=self._member is not None and self._member.log_damage is not None,
             clock_time=read_clock(),
+            start_times=self._peers.start_times,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
@@ -298,6 +311,7 @@ class EtcdSupervisor:
         if is_trusted and await asyncio.to_thread(is_last_run, self._last_run_path, directory.marker.run_id):
             barrier = read_last_barrier(self.run_record_path, directory.marker.run_id, directory.get_log_end())
             self._fence.previous_barrier = barrier
+            self._peers.start_times |= barrier.start_times if barrier else {}
         self._is_inspected = True
 
     async def _prepare_start(self, waited: float, registration: LearnerRegistration) -> dict[str, object]:
@@ -410,10 +424,14 @@ class EtcdSupervisor:
         await asyncio.to_thread(self._directory.write_checkpoint, run_id=(run_id := secrets.token_hex(16)))
         await asyncio.to_thread(save_last_run, self._last_run_path, run_id)
         log_end = await asyncio.to_thread(self._directory.get_log_end)
-        with create_run_record(self.run_record_path, run_id, log_end) as self._fence.run_record:
-            if self._fence.run_record is not None:
-                self._fence.run_record.save_barrier(self._fence.previous_barrier)
-            yield self._fence.run_record
+        with create_run_record(self.run_record_path, run_id, log_end) as record:
+            if record is not None and (barrier := self._fence.previous_barrier):
+                record.save_barrier(dataclasses.replace(barrier, start_times=self._peers.start_times))
+            self._fence.run_record = record
+            try:
+                yield record
+            finally:
+                self._fence.run_record = None
 
     @contextlib.contextmanager
     def _mark_responses(self, record: RunRecord | None, process_id: int) -> Iterator[None]:
