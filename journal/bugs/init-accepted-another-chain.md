@@ -8,4 +8,7 @@
 
 **Fix.** `init` refuses a directory that has chain blobs but certainly not this model's first roster. A start does not check that, since a replica whose copy of that roster is damaged must still start and repair it. `create` refuses a mount point before it does any work, and names the remedy.
 
-**Tests.** `tests/store/test_foreign_data_directory.py`, which was an expected failure, and `test_create_refuses_a_mount_point`.
+**A start** on such a directory was still accepted, as another tester (a model) found, and wrote the first roster, so that `init` accepted it afterwards. A start now refuses on positive evidence: the copy of the ledger
+names a roster whose bytes have that hash and another `chain_id`. No damage produces that.
+
+**Tests.** `test_successor_refuses_to_run_on_the_data_directory_of_its_predecessor`, `tests/store/test_foreign_data_directory.py`, which was an expected failure, and `test_create_refuses_a_mount_point`.

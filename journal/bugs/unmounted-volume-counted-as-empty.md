@@ -13,6 +13,9 @@ A volume that returns under another device number is accepted by its files.
 **A start on a bare mount point** looked like a replaced disk. Each start now saves the mount point beside the key, and a later one without a log is refused while that path is no mount point.
 A first version excused an absent directory, and a tester (a model) lost updates with a mount below another late mount.
 
+**Two more places,** which a tester (a model) named from the code. The record now has the mount point of `etcd/` too, which may be a volume or a link to one.
+And storage nodes keep such a record in `storage.mounts/`: three that started on bare mount points stated that they lacked every slice, so pending updates were rejected as destroyed.
+
 **Limits.** That needs a writable `store.founded/`, and one earlier start of this release. Mount points are found by device, since systemd's sandbox bind-mounts the state directory even when it is bare.
 So a bind mount from the same file system is not recognized, and neither is a container's bind mount of a bare host directory. A test of that would need the privilege to mount.
 

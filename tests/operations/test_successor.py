@@ -1,5 +1,6 @@
 """A successor model runs beside its predecessor with the same certificates, and neither accepts the other's objects."""
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -26,6 +27,7 @@ from volary.operations.node_files import load_client_config
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Witness
 from volary.store.config import StoreConfig
+from volary.store.server.process import serve_store
 from volary.trainer.state import StateDirectory
 
 pytestmark = pytest.mark.integration
@@ -63,6 +65,19 @@ def train_one_version(config_path, export_path):
     directory = StateDirectory(trainer.config.state_directory, trainer.member_id)
     directory.close()
     return directory.record.witness
+
+
+@pytest.mark.parametrize("has_saved_roster", [False, True])
+def test_successor_refuses_to_run_on_the_data_directory_of_its_predecessor(create_successor, has_saved_roster):
+    create_successor()
+    old, new = (load_config(Path(f"consortium/{name}.toml"), StoreConfig) for name in ("store", "store-next"))
+    poll_until((old.data_directory / "ledger").exists)
+    ignored = shutil.ignore_patterns("*.tmp", "ballast", *([] if has_saved_roster else ["roster*"]))
+    copy = shutil.copytree(old.data_directory, Path("copy").absolute(), ignore=ignored)
+    names = set(copy.glob("blobs/chain/*"))
+    with pytest.raises(InputError, match="another chain"):
+        asyncio.run(serve_store(replace(new, data_directory=copy)).__aenter__())
+    assert set(copy.glob("blobs/chain/*")) == names
 
 
 def test_successor_with_a_new_feature_trains_beside_its_predecessor(run_volary, create_successor):

@@ -18,7 +18,7 @@ from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.store.blobs.payload_log import PayloadLog
 from volary.store.peers.calls import Peers
-from volary.store.server import bootstrap
+from volary.store.server import bootstrap, mount_points
 from volary.store.supervisor.decisions import merge_claims
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.messages import DirectoryState, Reply
@@ -38,7 +38,7 @@ async def test_replica_with_read_only_credentials_refuses_a_bare_mount_point(tmp
     def refuse_write(*_):
         raise OSError(errno.EROFS, os.strerror(errno.EROFS))
 
-    monkeypatch.setattr(bootstrap, "write_file_atomically", refuse_write)
+    monkeypatch.setattr(mount_points, "write_file_atomically", refuse_write)
     cluster = Cluster(tmp_path, replica_count=3)
     try:
         (directory := cluster.configs[0].data_directory.resolve()).mkdir(parents=True, exist_ok=True)

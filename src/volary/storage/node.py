@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import os
 import socket
 from collections.abc import Callable, Coroutine
 from typing import NoReturn
@@ -15,6 +16,7 @@ from volary.files import create_directory, lock_directory
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.tls import create_client_context
 from volary.limits import raise_descriptor_limit
+from volary.protocol.encoding import compute_hash
 from volary.protocol.monitoring import StorageNodeHealth
 from volary.storage.api import SliceApi
 from volary.storage.config import StorageConfig
@@ -28,11 +30,13 @@ from volary.storage.slice_log import SCRUB_INTERVAL, SliceLog
 from volary.storage.step_sessions import PRELOAD_INTERVAL, StepSessions
 from volary.store.ledger.membership import ROSTER_NAME
 from volary.store.server.heap import collect_garbage_periodically
+from volary.store.server.mount_points import check_mount_points
 from volary.store.shards.calls import StorageCalls
 
 MAX_SERVER_ROSTER_AGE_SECONDS = 30.0
 """With an older roster, the node serves no replica or storage node, since it may have been revoked."""
 
+_LOG_DIRECTORY_NAME = "slices"
 _MAINTENANCE_INTERVAL = 0.5
 _READ_RETRY_INTERVAL = 2.0
 _EXPIRY_INTERVAL = 60.0
@@ -45,7 +49,7 @@ class StorageNode:
         config, layout, membership = follower.config, follower.layout, follower.membership
         self.follower = follower
         self.gateway_monitor = GatewayMonitor(channel)
-        create_directory(log_directory := config.slice_directory / "slices")
+        create_directory(log_directory := config.slice_directory / _LOG_DIRECTORY_NAME)
         self.log = SliceLog(log_directory, layout, config.min_free_disk_bytes)
         context = create_client_context(config.credentials)
         self.calls = StorageCalls(layout, membership, context, follower.client.verifier)
@@ -106,12 +110,21 @@ async def _supervise_gateway(
         logger.warning("restarting the gateway process, which does not answer")
 
 
+def _check_mount_point(config: StorageConfig) -> None:
+    """An empty node states that it lacks every slice. Successors share the key, so each directory has its record."""
+    directory = config.slice_directory
+    name = compute_hash(os.fsencode(os.path.abspath(directory)))[:16]
+    record_path = config.credentials.private_key.with_suffix(".mounts") / name
+    check_mount_points(record_path, "slice_directory", [directory], directory / _LOG_DIRECTORY_NAME)
+
+
 async def run_storage_node(
     config: StorageConfig,
     on_start: Callable[[StorageNode], None],
     run_gateway: Callable[[GatewaySettings, socket.socket], Coroutine[None, None, NoReturn]] = run_gateway_process,
 ) -> NoReturn:
     """Wait for the store, and serve until cancelled."""
+    _check_mount_point(config)
     raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(config.slice_directory, "slice_directory"))

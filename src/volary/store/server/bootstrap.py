@@ -6,16 +6,19 @@ tells a repeated `volary store init` from the first.
 
 import contextlib
 import logging
-import os
 from pathlib import Path
 
-from volary.files import create_directory, write_file_atomically
+from volary.files import create_directory, read_file_if_readable, write_file_atomically
 from volary.identity.genesis import read_initial_roster
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import InputError
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError, UnavailableError
+from volary.protocol.roster import Signed
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.config import StoreConfig
+from volary.store.ledger.membership import ROSTER_NAME
+from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, create_view, read_ledger_copy
+from volary.store.server.mount_points import check_mount_points
 from volary.store.supervisor.directory import get_directory_path
 
 logger = logging.getLogger(__name__)
@@ -37,28 +40,34 @@ def check_chain(config: StoreConfig) -> None:
         with contextlib.closing(directory.packs):
             is_roster_absent = directory.is_absent(BlobKind.CHAIN, _compute_first_roster_hash(config))
         if is_roster_absent and directory.list_names(BlobKind.CHAIN):
-            raise InputError(
-                f"data_directory {config.data_directory} holds another chain than that of genesis_directory "
-                f"{config.genesis_directory}: name a new directory"
-            )
+            raise _create_chain_error(config)
+
+
+def check_saved_ledger(config: StoreConfig) -> None:
+    """Like `check_chain` for a start, which must repair a lost first roster, and so needs positive evidence."""
+    root = config.data_directory
+    with contextlib.suppress(OSError, IntegrityError, UnavailableError):
+        content = read_ledger_copy(root / LEDGER_COPY_NAME)
+        if content is None or (name := create_view(content).roster_hash) == _compute_first_roster_hash(config):
+            return
+        if compute_hash(data := read_file_if_readable(root / ROSTER_NAME) or b"") != name:
+            with contextlib.closing((directory := BlobDirectory(root / "blobs")).packs):
+                data = directory.read_blob(BlobKind.CHAIN, name) or b""
+        if decode_object(data, Signed).chain_id != read_initial_roster(config.genesis_directory).chain_id:
+            raise _create_chain_error(config)
+
+
+def _create_chain_error(config: StoreConfig) -> InputError:
+    return InputError(
+        f"data_directory {config.data_directory} holds another chain than that of genesis_directory "
+        f"{config.genesis_directory}: name a new directory"
+    )
 
 
 def check_mount_point(config: StoreConfig) -> None:
     """Raise InputError for an empty `data_directory` whose volume is not mounted, which would count as a lost disk."""
-    path, directory = get_founding_record_path(config).with_suffix(".mount"), config.data_directory.resolve()
-    with contextlib.suppress(OSError):
-        saved = Path(os.fsdecode(path.read_bytes()))
-        is_bare = directory.is_relative_to(saved) and not os.path.ismount(saved)
-        if is_bare and saved.is_absolute() and not (get_directory_path(config) / "member").exists():
-            raise InputError(
-                f"data_directory {directory} has no log, and nothing is mounted at {saved}, which held it: mount that "
-                f"volume or a new one, or delete {path} if the volume is lost"
-            )
-    data = os.fsencode(next(filter(os.path.ismount, (directory, *directory.parents))))
-    with contextlib.suppress(OSError):  # The credentials may be on a read-only volume.
-        if not path.exists() or path.read_bytes() != data:
-            create_directory(path.parent)
-            write_file_atomically(path, data)
+    record_path, etcd_path = get_founding_record_path(config).with_suffix(".mount"), get_directory_path(config)
+    check_mount_points(record_path, "data_directory", [config.data_directory, etcd_path], etcd_path / "member")
 
 
 def save_founding_record(config: StoreConfig) -> None:

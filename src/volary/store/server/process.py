@@ -23,7 +23,13 @@ from volary.store.config import StoreConfig
 from volary.store.ledger.membership import EpochEndedError
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME
 from volary.store.recovery.installation import check_can_serve, leave_ended_epoch
-from volary.store.server.bootstrap import check_chain, check_mount_point, get_founding_record_path, save_founding_record
+from volary.store.server.bootstrap import (
+    check_chain,
+    check_mount_point,
+    check_saved_ledger,
+    get_founding_record_path,
+    save_founding_record,
+)
 from volary.store.server.endpoints import create_application
 from volary.store.server.replica import Replica
 from volary.store.server.tasks import ReplicaTasks
@@ -65,6 +71,7 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(config.data_directory, "data_directory"))
         check_can_serve(config.data_directory)
+        check_saved_ledger(config)
         leave_ended_epoch(config.data_directory)
         replica = Replica(config)
         stack.push_async_callback(replica.close)
