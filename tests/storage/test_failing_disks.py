@@ -1,8 +1,10 @@
 """A node with a failing disk keeps reporting its slices. They are a source, but count as no copy."""
 
 import asyncio
+import contextlib
 import errno
 import os
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,6 +12,7 @@ from tests.storage.test_partial_failures import get_node_state
 from tests.storage.test_unknown_holders import check_removal_is_refused, fail_segment_reads, raise_read_error
 from tests.support.cluster import wait_until
 from tests.support.storage import ShardedCluster
+from volary.protocol.errors import VolaryError
 from volary.storage import disk
 from volary.store.shards.holdings import Holdings
 
@@ -137,3 +140,26 @@ async def test_an_update_that_the_nodes_cannot_read_is_uploaded_again_to_the_rep
             return cluster.is_on_replica(update_id)
 
         await wait_until(upload_again)
+
+
+@pytest.mark.integration
+async def test_a_lost_update_is_uploaded_again_to_the_nodes_while_the_replicas_are_full(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.submit.payload_repair.REUPLOAD_GRACE_SECONDS", 3600.0)
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        replica = cluster.replicas[0]
+        monkeypatch.setattr(replica.storage, "fetch_envelope", AsyncMock(return_value=None))
+        update_id = await cluster.submit_update(trainer := cluster.trainer_ids[0])
+        monkeypatch.setattr(type(replica), "is_disk_full", True)
+        await cluster.stop_nodes(0, 1, 2, wipe=True)
+        await cluster.start_nodes(0, 1, 2)
+        await wait_until(lambda: update_id in replica.outcomes.missing_since)
+        client = await cluster.connect(trainer, timeout=5)
+
+        async def upload_again():
+            with contextlib.suppress(VolaryError):
+                await client.follow_roster((await client.poll_head()).response.roster_hash)
+                await client.submit_update(*cluster.create_sliced_update(trainer), is_retry=True)
+            return cluster.count_copies(update_id) == 3
+
+        await wait_until(upload_again)
+        await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])

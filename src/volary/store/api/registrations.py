@@ -5,6 +5,7 @@ inventories show that it is stored.
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -49,6 +50,7 @@ class RegistrationApi:
     certifier: Certifier
     contacts: Contacts
     outcomes: Outcomes
+    has_writable_majority: Callable[[], bool]
 
     def list_routes(self) -> list[Route]:
         return [Route("POST", REGISTRATIONS_PATH, self._register_updates, [Role.STORAGE], is_write=True)]
@@ -86,7 +88,8 @@ class RegistrationApi:
 
         async def wait_for_copies() -> None:
             if not registration.is_stored:
-                if update_id in self.outcomes.missing_since:  # The nodes may lose the next copies in the same way.
+                # The nodes may lose the next copies in the same way, but full replicas would refuse them.
+                if update_id in self.outcomes.missing_since and self.has_writable_majority():
                     raise RefusalError(Reason.BAD_REQUEST, f"update {update_id} was lost; upload it to the replicas")
                 raise _PayloadNeededError
             holdings = self.storage.holdings

@@ -116,6 +116,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             verifier=replica.verifier,
             certifier=replica.certifier,
             contacts=replica.contacts,
+            has_writable_majority=replica.has_writable_majority,
         ),
         HeadApi(
             fresh_heads=replica.fresh_heads,

@@ -347,9 +347,14 @@ class Replica:
     def is_disk_full(self) -> bool:
         return self.free_disk_bytes < self.config.min_free_disk_bytes or self.archive.lacks_space_for_rollback
 
+    def _count_writable_peers(self) -> int:
+        return sum(self.peers.get_health(peer).state != "disk_full" for peer in self.peers.list_reachable_peers())
+
     def _is_store_full(self) -> bool:
-        peer_states = [self.peers.get_health(peer).state for peer in self.peers.list_reachable_peers()]
-        return len(peer_states) - peer_states.count("disk_full") < self.membership.majority_size
+        return self._count_writable_peers() < self.membership.majority_size
+
+    def has_writable_majority(self) -> bool:
+        return self._count_writable_peers() + (not self.is_disk_full) >= self.membership.majority_size
 
     def is_slow(self) -> bool:
         return self.member_id in select_slow_replicas(self.list_replica_health())
