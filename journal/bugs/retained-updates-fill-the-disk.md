@@ -10,9 +10,10 @@ On a smaller volume, a full replica deletes the updates of its oldest versions, 
 reachable and not full are fewer than a majority, and only if its committed updates could end the shortage. So one small disk, or another program's files, cost no copy.
 
 A first version deleted by version. A tester (a model) showed that this destroyed every update and freed nothing if all were in the segment that is being appended to.
+Another saw from the code that a file system which reports freed space late would lose every segment in one pass, so a pass now counts what it frees.
 
 No agreed bound was needed, as first assumed. An audit already reports a version without updates as not retained. A replica does not repair what it has deleted, and fetches other updates newest first, until it is full.
 
 **Cost.** Those versions cannot be audited, unless a larger replica has them. Each deletion waits for the next retention pass, up to 3 s. A restart forgets the deletions, so the replica may fetch some updates again.
 
-**Tests.** The last four of `tests/store/test_full_disk.py`.
+**Tests.** The last five of `tests/store/test_full_disk.py`.

@@ -337,6 +337,19 @@ async def test_early_deletion_frees_the_oldest_segment_and_keeps_a_pending_updat
         assert directory.payloads.read_envelope(update_id)
 
 
+async def test_early_deletion_does_not_rely_on_freed_space_being_reported_at_once(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        replica, directory = cluster.replicas[0], cluster.replicas[0].blobs.directory
+        directory.payloads._segment_size = 1
+        await cluster.commit_versions(3)
+        await replica.collector.collect_payloads()
+        with monkeypatch.context() as patch:
+            patch.setattr(replica.collector, "_is_store_full", bool)
+            patch.setattr(directory, "get_free_bytes", lambda: directory._min_free_bytes - 1)
+            replica.collector._evict_oldest_versions()
+        assert replica.collector.last_evicted_version == 1
+
+
 @pytest.mark.parametrize(("full_count", "capacity"), [(1, 1), (3, -(10**7))], ids=["minority", "other_files"])
 async def test_updates_stay_if_their_deletion_is_needless_or_useless(tmp_path, update_capacities, full_count, capacity):
     async with Cluster(tmp_path, replica_count=3) as cluster:

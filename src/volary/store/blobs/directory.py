@@ -210,8 +210,11 @@ class BlobDirectory:
         """Return whether `size` more bytes of deltas or snapshots fit."""
         return self.get_free_bytes() - size >= min(self._min_free_bytes // 2, MAX_METADATA_RESERVE_BYTES)
 
-    def is_full(self, freed_size: int = 0) -> bool:
-        return self.get_free_bytes() + freed_size < self._min_free_bytes
+    def is_full(self) -> bool:
+        return self.get_missing_bytes() > 0
+
+    def get_missing_bytes(self) -> int:
+        return self._min_free_bytes - self.get_free_bytes()
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free

@@ -79,10 +79,12 @@ class PayloadCollector:
                 candidates.append(
                     (max((versions.get(name, 0) for name in records), default=0), freed_size, records, kept_ids)
                 )
-        if directory.is_full(sum(freed_size for _, freed_size, *_ in candidates)):
+        # Some file systems report freed space only seconds later, so it is counted instead of measured.
+        if (missing_size := directory.get_missing_bytes()) > sum(freed_size for _, freed_size, *_ in candidates):
             return
-        for version, _, records, kept_ids in sorted(candidates, key=lambda item: item[0]):
-            if directory.is_full() and directory.payloads.move_records(kept_ids):
+        for version, freed_size, records, kept_ids in sorted(candidates, key=lambda item: item[0]):
+            if missing_size > 0 and directory.payloads.move_records(kept_ids):
+                missing_size -= freed_size
                 logger.warning("the disks are full; deleting retained updates", extra={"last_version": version})
                 self.last_evicted_version = max(self.last_evicted_version, version)
                 directory.payloads.delete_records(records)
