@@ -11,4 +11,7 @@
 
 The lost revocation of a replica blocks roster commands only until `merge` has printed it, since it takes a roster command to repeat it.
 
+**Still open.** `add` reuses a saved certificate unless the admin's own log shows that it is lost, so another admin's lost revocation of it still applies. Issuing a new one whenever the saved one is unknown would replace
+a certificate that a model of which this admin has no files still lists. The failure refuses a member and is printed, so it stays. `test_member_of_another_admins_lost_branch_stays_when_it_is_added_again` is expected to fail.
+
 **Tests.** `test_member_that_was_added_again_after_a_cancelled_restore_remains` in `tests/operations/test_restore_rosters.py`, and the tests of readmissions in `tests/store/test_roster_branches.py`.

@@ -10,5 +10,5 @@
 
 **Still open.** With a larger K, such damage waits for the scrub, as damage after the step always did. Reading each buffer again after its commit would find it, for twice the verification.
 `test_a_step_notices_damage_of_the_disk_after_the_preload` is expected to fail.
-So the fix takes the fault out of that test's view for a large K, and no fault test or scenario on real processes preloads. The [run with 1,200 trainers](../full-size-faults.md) did, and so did an independent tester's
+So the fix takes the fault out of that test's view for a large K, and no scenario on real processes preloads. `tests/storage/test_preloading_processes.py` does, and checks only the versions. The [run with 1,200 trainers](../full-size-faults.md) preloaded too, and so did an independent tester's
 five runs with K of 32 to 64 and about 250 faults.

@@ -20,6 +20,7 @@ Every site in the storage nodes, the blob stores and the retention of updates th
 | `abandon_incomplete_scans` (replicas only) | The replica's inventory is complete, and it holds every pending update |
 | A node deletes a released update | A majority of the replicas has released it since its last write |
 | A replica releases or collects an update | Its outcome is indexed and past retention. Or the index is at the head, and the update was not pending for 120 s (nodes) or was read and can never be admitted (replicas) |
+| A full replica deletes a segment early | Every record in it has an indexed outcome, or was read and appended again |
 | `read_blob_file` unlinks a blob; a pack's blob is forgotten | Its bytes were read and have another hash, or the pack's directory exists and lacks it |
 | Packing and archiving delete chain files | They were read, and are fsynced elsewhere |
 | `delete_unreadable_packs` | A whole check has found no blob of the chain missing |
@@ -31,4 +32,4 @@ Every site in the storage nodes, the blob stores and the retention of updates th
 
 **Result.** The tester's script destroyed 3 of 3 updates before, and none after.
 
-**Tests.** `tests/storage/test_unknown_holders.py` injects errors at a node's read, scrub, scan and key, and unmounts a node's and a replica's volume. `tests/store/test_transient_read_errors.py` covers `EIO` at the replicas' other sites.
+**Tests.** `tests/storage/test_unknown_holders.py` injects errors at a node's read, scrub, scan and key, and unmounts a node's and a replica's volume. `tests/store/test_transient_read_errors.py` covers `EIO` at the replicas' other sites, and `test_archive_directory.py` at the deletion of hot copies.

@@ -8,4 +8,4 @@
 
 **Cost.** A replica that was overloaded and is then paused can show `ready` for up to 20 s. A single slow inventory still shows `repairing`.
 
-**Test.** `tests/store/test_inventory_age.py`.
+**Test.** `tests/store/test_inventory_age.py`, with an expected failure for that inventory.

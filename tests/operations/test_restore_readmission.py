@@ -50,3 +50,18 @@ def test_lost_revocation_is_applied_or_printed_after_another_admins_readmission(
     assert f"revoke {TRAINER_ID}" in run_volary("store restore merge second.toml")
     consortium.revoke(OBSERVER_ID, SECOND_ID)
     assert "lacks none" in run_volary("store restore merge second.toml")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/cancelled-restore-revoked-a-readmitted-member.md"
+)
+def test_member_of_another_admins_lost_branch_stays_when_it_is_added_again(consortium, run_volary):  # noqa: F811
+    run_volary("consortium request west/one")
+    run_volary("consortium add second.toml west/one.csr")
+    consortium.revoke("west/one", SECOND_ID)
+    consortium.restore_backup()
+    run_volary("consortium add admin.toml west/one.csr")
+    assert "west/one" in run_volary("consortium show admin.toml")
+    run_volary("store restore merge second.toml")
+    if "west/one" not in run_volary("consortium show admin.toml"):
+        pytest.fail("the member is revoked again")

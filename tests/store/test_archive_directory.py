@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.storage.test_unknown_holders import raise_read_error
 from tests.support.archiving import is_hot, read_history, shorten_segments, wait_until_archived
 from tests.support.cluster import wait_until
 from tests.support.retention import ModelCluster, create_retention
@@ -21,7 +22,7 @@ async def skip_task(*_):
     pass
 
 
-@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "unreadable"])
 async def test_hot_copies_outlast_a_segment_that_is_lost_after_its_checkpoint(tmp_path, monkeypatch, damage):
     shorten_segments(monkeypatch)
     monkeypatch.setattr("volary.store.retention.archiving._SWEEP_INTERVAL_SECONDS", 0.5)
@@ -34,8 +35,12 @@ async def test_hot_copies_outlast_a_segment_that_is_lost_after_its_checkpoint(tm
         await wait_until(lambda: replica.segments.catalog.segments)
         await replica.segments.read_manifests(replica.segments.catalog.segments[0])
         [path] = cluster.configs[0].data_directory.glob("archive/*.segment")
-        path.unlink() if damage == "deleted" else path.write_bytes(path.read_bytes()[:-1])
-        await replica.archiver._delete_archived_blobs(replica.segments.catalog)
+        with monkeypatch.context() as patch:
+            if damage == "unreadable":
+                patch.setattr("volary.store.segments.files.read_file_range", raise_read_error)
+            else:
+                path.unlink() if damage == "deleted" else path.write_bytes(path.read_bytes()[:-1])
+            await replica.archiver._delete_archived_blobs(replica.segments.catalog)
         assert all(is_hot(replica, manifest) for manifest, *_ in history.values())
         monkeypatch.setattr(Archiver, "_trim_hot_set", trim_hot_set)
         monkeypatch.setattr(SegmentRepair, "_rewrite_segment", rewrite_segment)

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import shutil
 import threading
+from unittest.mock import create_autospec
 
 import numpy as np
 import pytest
@@ -13,6 +14,8 @@ from msgspec.structs import replace
 from tests.support.archiving import is_hot, read_history, shorten_segments, wait_until_archived
 from tests.support.cluster import wait_until
 from tests.support.faulty_replica import FaultyReplica
+from tests.support.lost_blobs import list_blob_paths, lose_files
+from tests.support.restore import restore_store
 from tests.support.retention import ModelCluster, create_retention
 from tests.support.trainers import change_roster
 from volary.client.download import download_version
@@ -28,7 +31,9 @@ from volary.protocol.update import compute_update_id
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.view import CUT_AT_OWN_REVISION, INBOX_PREFIX, SEAL_KEY, InboxValue, encode_versioned
 from volary.store.metadata.interface import Transaction
+from volary.store.peers.replication import BlobDestroyedError
 from volary.store.quorum.verdicts import Verdict
+from volary.store.retention.snapshots import Snapshots
 from volary.store.segments import directory as archive_directory
 from volary.store.segments.catalog import Catalog, save_catalog
 from volary.store.segments.directory import READ_TIMEOUT_SECONDS
@@ -419,3 +424,38 @@ async def test_archive_directory_is_reused_after_the_loss_of_the_data_directory(
         await wait_until_archived(cluster, history[7][0])
         assert {path: path.stat().st_ino for path in target.glob("*.segment")} == inodes
         assert await read_history(await cluster.connect(cluster.admin_id, 0), 11) == history
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/lost-archive-data.md")
+async def test_replica_without_its_index_serves_although_the_segment_of_a_pin_is_lost_everywhere(tmp_path, monkeypatch):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(5)
+        await cluster.admin.pin_version(5)
+        await cluster.advance_head(10)
+        for manifest in await cluster.admin.get_manifests(4, 11):
+            await wait_until_archived(cluster, manifest)
+        await cluster.stop_replica(0)
+        for pattern in ("archive/4-7.*", "index.sqlite*"):
+            for path in cluster.configs[0].data_directory.glob(pattern):
+                path.unlink()
+        load_snapshots = create_autospec(Snapshots.load_snapshots, side_effect=Snapshots.load_snapshots)
+        monkeypatch.setattr(Snapshots, "load_snapshots", load_snapshots)
+        await cluster.start_replicas(0, wait=False)
+        await wait_until(lambda: load_snapshots.call_count)
+        await wait_until(lambda: cluster.replicas[0].publisher.is_ready or load_snapshots.call_count >= 5)
+        if not cluster.replicas[0].publisher.is_ready:
+            pytest.fail("the replica does not serve")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/lost-archive-data.md")
+async def test_versions_after_a_record_that_a_restore_gave_up_are_archived(tmp_path):
+    async with ModelCluster(tmp_path, create_retention(8, 8)) as cluster:
+        await cluster.advance_head(5)
+        await lose_files(cluster, [list_blob_paths(cluster, 2)["record"]])
+        await restore_store(cluster, max_version=5)
+        await cluster.commit_versions(10)
+        try:
+            await cluster.replicas[0].archiver.archive_versions()
+        except BlobDestroyedError:
+            pytest.fail("archiving stops at the lost record")
+        await wait_until(lambda: cluster.replicas[0].segments.catalog.last_version >= 5)

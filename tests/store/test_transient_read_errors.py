@@ -230,6 +230,33 @@ def test_chain_blobs_survive_read_errors_during_packing_and_indexing(tmp_path, r
         assert directory.read_blobs(BlobKind.CHAIN, blobs) == list(blobs.values())
 
 
+def test_unreadable_pack_is_not_replaced_when_some_of_its_blobs_are_archived(tmp_path, read_fault):
+    directory = BlobDirectory(tmp_path)
+    with contextlib.closing(packs := directory.packs):
+        packs.write_pack([b"archived", b"hot"])
+        read_fault.add_files(tmp_path, "packs/*.pack")
+        packs.delete_blobs(*packs.list_files(), {compute_hash(b"archived")})
+        read_fault.close()
+        directory.retry_unreadable_blobs()
+        assert packs.read_blob(compute_hash(b"hot")) == b"hot"
+
+
+async def test_early_deletion_keeps_the_segment_of_an_unreadable_pending_update(tmp_path, read_fault, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(3)
+        trainer = await cluster.connect(trainer_id := cluster.trainer_ids[3])
+        update_id = (await trainer.submit_update(*cluster.create_update(trainer_id, 1, 3))).update_id
+        replica = cluster.replicas[0]
+        read_fault.add_files(cluster.configs[0].data_directory, "blobs/update/*")
+        with monkeypatch.context() as patch:
+            patch.setattr(replica.blobs.directory, "get_missing_bytes", lambda: 1)
+            await replica.collector.collect_payloads()
+            assert not replica.collector.last_evicted_version
+            read_fault.close()
+            await wait_until(lambda: replica.collector.last_evicted_version == 3)
+        await assert_store_intact(cluster, {}, update_id)
+
+
 async def test_embedded_store_starts_with_an_unreadable_earlier_record(tmp_path, read_fault):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(3)
