@@ -8,6 +8,7 @@ import pytest
 
 from tests.evaluation.test_continuity import BACKDOORED, GOOD, LAYOUT, RUINED, Bank
 from volary.client.download import LocalModel
+from volary.codec.sparse import encode_delta
 from volary.protocol.errors import IntegrityError
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.trainer import evaluation, model_history
@@ -24,7 +25,7 @@ class BankWithHistory(Bank):
         self.history = ModelHistory(self.directory / model_history.DIRECTORY_NAME, self.model, 512)
 
     def apply_version(self, version, values):
-        self.model.prepare_change()
+        self.model.prepare_change(encode_delta(LAYOUT, np.ones(LAYOUT.size, np.float32), 10**6))
         self.model.values[:] = values
         self.history.record_version(version, self.model.values.tobytes())
         self.reporter.move_copies_to_files()
@@ -61,7 +62,7 @@ def test_new_best_versions_are_neither_written_nor_kept_in_memory(bank):
     assert not (bank.directory / evaluation.BEST_DIRECTORY_NAME).exists()
     bank.apply_version(420, GOOD)
     for item in [*evaluator.compared.models.values(), *evaluator.references]:
-        assert not item.values.read_ranges(np.zeros(1, np.intp), np.empty(LAYOUT.size, np.float32))
+        assert not item.values._read_undo_log(np.zeros(1, np.intp), np.empty(LAYOUT.size, np.float32))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no history can rebuild them after a restart")

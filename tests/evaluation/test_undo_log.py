@@ -1,11 +1,14 @@
 """An evaluation reads a version through an undo log, and the reference model scores it without being written."""
 
+import tracemalloc
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from volary.client.download import NO_LOOKAHEAD, LocalModel, Position
+from volary.codec.layout import Layout
+from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import encode_delta
 from volary.evaluation.evaluator import Evaluator
 from volary.evaluation.holdout import Holdout
@@ -16,8 +19,11 @@ from volary.protocol.evaluation import EvaluationReceipt
 from volary.testbed.data.holdout import split_holdout
 from volary.testbed.models import ModelSettings, create_model
 from volary.testbed.synthetic.clusters import ClusterGenerator
-from volary.trainer.model_history import HistoryValues
+from volary.trainer import model_files
+from volary.trainer.model_files import ModelFile
+from volary.trainer.model_history import HistoryValues, ModelHistory
 from volary.trainer.parameters import ArrayParameters
+from volary.trainer.reference_files import ReferenceFiles
 
 SIZE = 10_007
 
@@ -62,7 +68,6 @@ def test_each_log_keeps_its_version():
     "change_model",
     [
         lambda model: change_entries(model, slice(None)),
-        lambda model: model.write_chunk(0, bytes(4 * SIZE)),
         lambda model: model.pass_lost_version(encode_delta(model.layout, model.values, 10**6)),
     ],
 )
@@ -78,6 +83,46 @@ def test_large_change_leaves_a_copy_until_the_log_is_closed(change_model):
     assert read_log(log) is None and log.get_copy() is None
 
 
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_replaced_model_leaves_no_copy_and_the_history_has_the_versions(tmp_path, is_rollback):
+    model, versions = create_local_model(), []
+    model.on_version = (history := ModelHistory(tmp_path, model, 512)).record_version
+    model.set_position(Position(0, 0, ""), NO_LOOKAHEAD)
+    rollback = SimpleNamespace(version=0, model_hash=describe_snapshot(0, model.values).model_hash)
+    for version in range(1, 4):
+        (change := np.zeros(SIZE, np.float32))[version] = 1
+        model.advance_position(Position(0, version, ""), encode_delta(model.layout, change, 10**6), NO_LOOKAHEAD)
+        versions.append((model.values.copy(), HistoryValues(history, model.layout, version, model.create_undo_log())))
+    if is_rollback:
+        history.restore_version(Position(0, 4, ""), rollback)
+        assert model.position.version == 4
+    else:
+        model.write_chunk(0, bytes(4 * SIZE))
+    for expected, stored in versions:
+        assert not stored.has_copy
+        stored.read_into(values := np.empty(SIZE, np.float32), 0)
+        assert np.array_equal(values, expected)
+
+
+def test_ranges_beyond_the_end_of_a_file_are_an_error(tmp_path, monkeypatch):
+    monkeypatch.setattr(model_files, "MIN_RANGE_READ_FILE_SIZE", 0)
+    file = ModelFile.create_temporary(tmp_path, np.zeros(10, np.float32))
+    with pytest.raises(IntegrityError, match="ends before byte 44"):
+        file.read_ranges(np.array([7, 0], np.intp), np.empty((2, 4), np.float32))
+
+
+def test_reference_is_saved_without_a_copy_in_memory(tmp_path):
+    layout = Layout([("weight", (size := 2**23 + 5,))])
+    reference = ModelVersion(7, ModelFile.create_temporary(tmp_path, expected := np.arange(size, dtype=np.float32)))
+    tracemalloc.start()
+    try:
+        ReferenceFiles(tmp_path, layout).save_references([reference])
+        assert tracemalloc.get_traced_memory()[1] < expected.nbytes / 2
+    finally:
+        tracemalloc.stop()
+    assert np.array_equal(np.fromfile(tmp_path / "references.1" / "7", np.float32), expected)
+
+
 def test_malformed_delta_changes_no_log():
     model = create_local_model()
     log = model.create_undo_log()
@@ -86,7 +131,7 @@ def test_malformed_delta_changes_no_log():
     assert log.is_recording and np.array_equal(read_log(log), model.values)
 
 
-def test_reference_model_reports_the_same_figures_without_a_write():
+def test_reference_model_reports_the_same_figures_without_a_write(tmp_path, monkeypatch):
     generator = ClusterGenerator(0, 4, (), 40_000)
     sample = split_holdout(generator.generate_trainer_data(0, 0), generator.schema)
     settings = ModelSettings(schema=generator.schema, parameter_count=400_000)
@@ -118,6 +163,17 @@ def test_reference_model_reports_the_same_figures_without_a_write():
     for versions in (logged_versions, copied_versions):
         assert evaluate_versions(model.parameters, model.compute_scores, versions) == expected
         assert np.array_equal(model.compute_scores(sample.holdout), own_scores)
+
+    def read_part(file, target, offset):
+        assert target.size < model.network.embedding.size
+        read_into(file, target, offset)
+
+    read_into = ModelFile.read_into
+    files = [ModelVersion(item.version, ModelFile.create_temporary(tmp_path, item.values)) for item in copied_versions]
+    assert evaluate_versions(model.parameters, model.compute_scores, files) == expected
+    monkeypatch.setattr(model_files, "MIN_RANGE_READ_FILE_SIZE", 0)
+    monkeypatch.setattr(ModelFile, "read_into", read_part)
+    assert evaluate_versions(model.parameters, model.compute_scores, files) == expected
 
 
 def create_rng():

@@ -27,11 +27,17 @@ class UndoLog:
         self.is_recording = True
 
     def save_entries(self, indices: NDArray[np.uint32] | None) -> None:
-        """Call it with the lock, before the entries change. None: any entry may change."""
+        """Call it with the lock, before the entries change. None: all are replaced, which closes the log.
+
+        A rollback would otherwise turn every log into a copy at once, although it makes most of them useless.
+        """
         if not self.is_recording or self._values is None:
             return
+        if indices is None:
+            self._end_recording(None)
+            return
         arrays = self._values, self._slots, self._saved
-        if indices is not None and (count := _native.save_lines(*arrays, indices, self._line_count)) is not None:
+        if (count := _native.save_lines(*arrays, indices, self._line_count)) is not None:
             self._line_count = count
             return
         _native.read_ranges(*arrays, np.zeros(1, np.intp), copy := np.empty_like(self._values))

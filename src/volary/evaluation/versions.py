@@ -17,7 +17,7 @@ class StoredValues(Protocol):
 @runtime_checkable
 class RowReader(Protocol):
     def read_ranges(self, starts: NDArray[np.intp], output: FloatArray) -> bool:
-        """Fill each row of `output` from its flat index in `starts`. Return False if that would need a file."""
+        """Fill each row of `output` from its flat index in `starts`. Return False if a whole read is cheaper."""
 
 
 class ModelVersion(NamedTuple):

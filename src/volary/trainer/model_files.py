@@ -7,8 +7,14 @@ from io import BufferedRandom, BufferedReader
 from pathlib import Path
 from typing import Self
 
+import numpy as np
+from numpy.typing import NDArray
+
 from volary.codec.layout import FloatArray
 from volary.protocol.errors import IntegrityError
+
+MIN_RANGE_READ_FILE_SIZE = 2**25
+"""A smaller file is read faster as a whole than by rows."""
 
 
 class ModelFile:
@@ -39,3 +45,18 @@ class ModelFile:
             raise IntegrityError(f"cannot read model file {self._file.name}: {error}") from error
         if byte_count != target.nbytes:
             raise IntegrityError(f"read {byte_count} bytes of model file {self._file.name}, expected {target.nbytes}")
+
+    def read_ranges(self, starts: NDArray[np.intp], output: FloatArray) -> bool:
+        """As in `RowReader`. Raise IntegrityError if the file is unreadable or too short."""
+        descriptor, size = self._file.fileno(), output.nbytes // len(starts)
+        try:
+            if os.fstat(descriptor).st_size < MIN_RANGE_READ_FILE_SIZE:
+                return False
+            offsets, indices = np.unique(starts * output.itemsize, return_inverse=True)
+            data = b"".join([os.pread(descriptor, size, offset) for offset in offsets.tolist()])
+        except OSError as error:
+            raise IntegrityError(f"cannot read model file {self._file.name}: {error}") from error
+        if len(data) != size * len(offsets):
+            raise IntegrityError(f"model file {self._file.name} ends before byte {offsets[-1] + size}")
+        np.frombuffer(data, np.float32).reshape(len(offsets), -1).take(indices, 0, output.reshape(len(starts), -1))
+        return True

@@ -182,8 +182,11 @@ class HistoryValues:
             self.undo_log.close()
 
     def read_into(self, target: FloatArray, offset: int) -> None:
-        if not self.read_ranges(np.array([offset], np.intp), target):
+        if not self._read_undo_log(np.array([offset], np.intp), target):
             self._file.read_into(target, offset)
 
     def read_ranges(self, starts: NDArray[np.intp], output: FloatArray) -> bool:
+        return self._read_undo_log(starts, output) or self._file.read_ranges(starts, output)
+
+    def _read_undo_log(self, starts: NDArray[np.intp], output: FloatArray) -> bool:
         return self.undo_log is not None and self.undo_log.read_ranges(starts, output)

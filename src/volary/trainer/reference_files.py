@@ -10,12 +10,13 @@ import numpy as np
 
 from volary.codec.layout import Layout
 from volary.evaluation.versions import ModelVersion
-from volary.files import create_directory, list_files, write_file_atomically
+from volary.files import create_directory, list_files, open_file_atomically, write_file_atomically
 from volary.trainer import model_history
 from volary.trainer.model_files import ModelFile
 from volary.trainer.model_history import HistoryReader, HistoryValues
 
 _HISTORY_SUFFIX = ".history"
+_CHUNK_LENGTH = 2**20
 
 
 class ReferenceFiles:
@@ -50,10 +51,15 @@ class ReferenceFiles:
                 self._history.sync_version(reference.version)
                 write_file_atomically(path, b"")
             else:
-                reference.read_into(values := np.empty(self._layout.size, np.float32), 0)
-                write_file_atomically(path, values.data.cast("B"))
+                self._write_values(reference, path)
                 if isinstance(reference.values, ModelFile):
                     reference.values.replace_file(path)
+
+    def _write_values(self, reference: ModelVersion, path: Path) -> None:
+        with open_file_atomically(path) as file:
+            for start in range(0, self._layout.size, _CHUNK_LENGTH):
+                reference.read_into(chunk := np.empty(min(_CHUNK_LENGTH, self._layout.size - start), np.float32), start)
+                file.write(chunk.data)
 
     def _get_path(self, reference: ModelVersion) -> Path:
         suffix = _HISTORY_SUFFIX if isinstance(reference.values, HistoryValues) else ""

@@ -56,7 +56,7 @@ class ModelParameters(ArrayParameters):
 
 
 class _VersionScorer:
-    """Reads only the embedding rows of each batch, or the whole table once if `version` is in a file."""
+    """Reads only the embedding rows of each batch, or the whole table once if `version` is in a small file."""
 
     def __init__(self, model: FraudModel, version: ModelVersion) -> None:
         self.version = version
