@@ -8,6 +8,6 @@
 
 **Fix.** Undone. A repetition at any time, or a restoration of attributes, cannot exclude every side effect of a model that has no table.
 
-**Open.** A compiled one-hot layer sends every column, as in 0.8.0.
+**Later.** A compiled one-hot layer then sent every column, until [its gradient selected the models to repeat](unobserved-one-hot-layers.md).
 
-**Tests.** `test_compiled_module_runs_once_for_each_call`. `test_compiled_one_hot_linear_layer_is_guarded` is now an expected failure.
+**Tests.** `test_compiled_module_runs_once_for_each_call`.

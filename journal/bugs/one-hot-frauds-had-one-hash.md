@@ -9,7 +9,7 @@
 **Fix.** In a float matrix, a 1 between two zeros adds a hash of its column. Masks and numeric sequences keep their hash under any padding.
 Weighting every entry by its offset from the first nonzero one was tried first. It confused records whose categories differ by equal offsets, and took nine times as long.
 
-**Open.** A float sequence of flags with varying padding on the left has several hashes. Integer one-hot inputs that the module casts still have one.
+**Open.** A float sequence of flags with varying padding on the left has several hashes. [Integer inputs](integer-records-had-equal-hashes.md) followed later.
 
 **Cost.** Hashing 256 records takes 0.06 ms instead of 0.02 with 30 columns, and 1.2 ms instead of 0.8 with 2,000. A guarded step does it up to three times.
 

@@ -11,4 +11,4 @@
 **Open.** A parametrized layer, and columns with two of standardization, dropout and concatenation with a trained output. Accepting any two values in such an output was not built: a hidden unit that one record activates has two as well, so dense layers would lose columns silently.
 
 **Tests.** `test_saved_work_before_the_first_batch_leaves_a_one_hot_layer_guarded`, `test_validation_with_gradients_leaves_a_one_hot_layer_with_dropout_guarded` and `test_standardized_column_that_appears_late_is_an_indicator`.
-Expected failures: `test_one_hot_linear_layer_with_two_transformations_is_guarded` and `test_parametrized_one_hot_linear_layer_is_guarded`.
+Some of the open cases were [fixed later](unobserved-one-hot-layers.md). `test_one_hot_linear_layer_with_two_transformations_is_guarded` is an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** Undone for sparse inputs: such a layer is not observed, and a sparse batch is not announced. A step takes 3 ms again.
 
-**Open.** The layer sends every column, as in 0.8.0.
+**Later.** The layer then sent every column, until sparse records were [split by their indices](unobserved-one-hot-layers.md).
 
-**Tests.** `test_linear_layer_with_sparse_inputs_trains_without_a_dense_copy`, and the expected failure `test_linear_layer_with_sparse_inputs_is_guarded`.
+**Test.** `test_linear_layer_with_sparse_inputs_is_guarded_without_a_dense_copy`.

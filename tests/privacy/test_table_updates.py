@@ -473,6 +473,28 @@ def test_one_hot_layer_has_the_supported_columns(tmp_path, is_flower):
     assert np.flatnonzero(weight != initial_weight).tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
 
 
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_saved_work_of_a_one_hot_layer_needs_no_support_of_the_next_process(tmp_path, restart_count):
+    """The last process has one fraud of the merchant that the first has supported, and one of another."""
+    with run_store(tmp_path, OneHotNetwork()) as cluster:
+        with TorchTrainer(cluster.config, module := OneHotNetwork()) as trainer:
+            trainer.synchronize()
+            initial_weight = module.linear.weight.detach().clone()
+            train_module(module)
+        expected = module.linear.weight[0, COMPROMISED].item()
+        for _ in range(restart_count - 1):
+            with TorchTrainer(cluster.config, OneHotNetwork()) as trainer:
+                trainer.synchronize()
+        with TorchTrainer(cluster.config, module := OneHotNetwork()) as trainer:
+            trainer.synchronize()
+            rows = [*range(1501), 1540]
+            BCE(module(AMOUNTS[rows], MERCHANTS[rows]), LABELS[rows]).backward()
+            torch.optim.Adam(module.parameters(), 0.02).step()
+            send_work(trainer)
+    assert (module.linear.weight != initial_weight).nonzero()[:, 1].tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
+    assert module.linear.weight[0, COMPROMISED].item() == pytest.approx(expected, abs=0.005)
+
+
 def test_rounding_errors_of_an_untrained_numpy_table_are_no_work():
     tensors = {"table": np.ones((ROW_COUNT, 2), np.float32)}
     values = np.full((layout := Layout.from_tensors(tensors)).size, 1e-7, np.float32)

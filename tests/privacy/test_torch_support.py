@@ -9,6 +9,7 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.nn.utils import prune
 from torch.utils.checkpoint import checkpoint
 
 from tests.support.cluster import run_cluster
@@ -442,7 +443,7 @@ class OneHotNetwork(nn.Module):
         return self.output(self.table(torch.cat([columns, amounts], 1)).relu())[:, 0]
 
 
-def list_released_columns(model, compute_loss=None, is_announced=False):
+def list_released_columns(model, compute_loss=None, is_announced=False, name="table.weight"):
     """A column that no record has had is unchanged."""
     features, labels = create_batch()
     with open_guard(model) as guard:
@@ -451,15 +452,15 @@ def list_released_columns(model, compute_loss=None, is_announced=False):
                 guard.observer.announce_batch(model, features, features, labels)
             (compute_loss or create_loss(model))(features, labels).backward()
             tensors = dict(model.named_parameters())
-            update = {name: np.ones(tensor.shape, np.float32) for name, tensor in tensors.items()}
+            update = {key: np.ones(tensor.shape, np.float32) for key, tensor in tensors.items()}
             guard.withhold_rows(tensors, update)
-    table = update.pop("table.weight")
+    table = update.pop(name)
     assert all(values.all() for values in update.values()) and table[:, -1].all()
     assert not nn.modules.module._global_forward_hooks
     return np.flatnonzero(table[:, : RARE + 1].any(0)).tolist()
 
 
-@pytest.mark.parametrize("encoding", ["plain", "standardized", "dropout", "joined"])
+@pytest.mark.parametrize("encoding", ["plain", "standardized", "dropout", "joined", "joined dropout"])
 def test_one_hot_linear_layer_is_guarded(encoding, caplog):
     assert list_released_columns(OneHotNetwork(encoding)) == SUPPORTED_ROWS and not caplog.text
     assert list_released_columns(mark_public(OneHotNetwork(encoding))) == list(range(RARE + 1))
@@ -475,11 +476,57 @@ def test_one_hot_linear_layer_without_labels_has_only_the_frequent_columns(is_an
     assert caplog.text.count("augment_batch") == (not is_announced)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph hides the inputs of its layers")
-def test_compiled_one_hot_linear_layer_is_guarded():
+DENSE_GRADIENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gradient has no zero column")
+
+
+@pytest.mark.parametrize("encoding", ["plain", "dropout", "joined", pytest.param("standardized", marks=DENSE_GRADIENT)])
+def test_compiled_one_hot_linear_layer_is_guarded(encoding):
+    torch.compiler.reset()
+    compiled = torch.compile(model := OneHotNetwork(encoding), backend="aot_eager", fullgraph=True)
+    assert list_released_columns(model, create_loss(compiled)) == SUPPORTED_ROWS
+
+
+def test_first_update_of_a_compiled_one_hot_linear_layer_has_no_column(caplog):
     torch.compiler.reset()
     compiled = torch.compile(model := OneHotNetwork("plain"), backend="aot_eager", fullgraph=True)
-    assert list_released_columns(model, create_loss(compiled)) == SUPPORTED_ROWS
+    with open_guard(model) as guard:
+        create_loss(compiled)(*create_batch()).backward()
+        guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((8, ROW_COUNT + 1), np.float32)})
+    assert not update["t"].any() and "omits 't'" in caplog.text
+
+
+NO_CALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record is observed")
+
+
+@pytest.mark.parametrize("is_announced", [True, pytest.param(False, marks=NO_CALL)])
+def test_one_hot_linear_layer_in_a_compiled_function_is_guarded(is_announced):
+    torch.compiler.reset()
+    model = OneHotNetwork("plain")
+    assert list_released_columns(model, compile_loss(model), is_announced) == SUPPORTED_ROWS
+
+
+def test_one_hot_linear_layer_without_any_observed_call_causes_one_warning(caplog):
+    torch.compiler.reset()
+    list_released_columns(model := OneHotNetwork("plain"), compile_loss(model))
+    assert caplog.text.count("every column") == 1 and "augment_batch" in caplog.text
+
+
+def test_compiled_module_with_inactive_units_keeps_its_state_and_sends_every_column(caplog):
+    class RecurrentNetwork(nn.Sequential):
+        def forward(self, features):
+            self.state = self.state + 1
+            return self[1](torch.cat([self[0](features).relu(), features], 1))
+
+    torch.compiler.reset()
+    model = RecurrentNetwork(nn.Linear(2, 14), nn.Linear(16, 1))
+    model.state, model[0].bias.data[:8], model[0].bias.data[8:] = torch.zeros(()), -100, 100
+    compiled = torch.compile(model, backend="aot_eager", fullgraph=True)
+    with open_guard(model) as guard:
+        for _ in range(3):
+            compiled(torch.randn(64, 2)).square().sum().backward()
+        guard.withhold_rows({"weight": model[1].weight}, update := {"weight": np.ones((1, 16), np.float32)})
+        assert not nn.modules.module._global_forward_hooks
+    assert update["weight"].all() and model.state == 3 and "WARNING" not in caplog.text
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the layer's own calls are observed")
@@ -489,30 +536,58 @@ def test_one_hot_linear_layer_of_a_copy_is_guarded():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the columns do not count as indicators")
-@pytest.mark.parametrize("encoding", ["joined dropout", "joined standardized", "standardized dropout"])
+@pytest.mark.parametrize("encoding", ["joined standardized", "standardized dropout"])
 def test_one_hot_linear_layer_with_two_transformations_is_guarded(encoding):
     assert list_released_columns(OneHotNetwork(encoding)) == SUPPORTED_ROWS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a computed weight is never a table")
-def test_parametrized_one_hot_linear_layer_is_guarded():
-    model, name = OneHotNetwork("plain"), "table.parametrizations.weight.original1"
-    nn.utils.parametrizations.weight_norm(model.table)
+PARAMETRIZATIONS = {
+    "table.parametrizations.weight.original1": nn.utils.parametrizations.weight_norm,
+    "table.weight_v": nn.utils.weight_norm,
+    "table.weight_orig": lambda layer: prune.identity(layer, "weight"),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*weight_norm` is deprecated:FutureWarning")
+@pytest.mark.parametrize("name", PARAMETRIZATIONS)
+def test_parametrized_one_hot_linear_layer_is_guarded(name, caplog):
+    PARAMETRIZATIONS[name]((model := OneHotNetwork("plain")).table)
+    assert list_released_columns(model, name=name) == SUPPORTED_ROWS and not caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer has no columns")
+def test_singular_vector_of_a_one_hot_linear_layer_is_guarded():
+    layer = nn.utils.parametrizations.spectral_norm((model := OneHotNetwork("plain")).table)
     with open_guard(model) as guard:
         create_loss(model)(*create_batch()).backward()
-        guard.withhold_rows({name: model.get_parameter(name)}, update := {name: np.ones((8, 11), np.float32)})
-    assert not update[name][:, FEW_FRAUDS].any()
+        guard.withhold_rows({"v": layer.parametrizations.weight[0]._v}, update := {"v": np.ones(11, np.float32)})
+    assert not update["v"][FEW_FRAUDS]
 
 
-def test_frauds_with_only_one_hot_features_are_distinct():
+ENCODERS = {
+    "float": lambda categories: functional.one_hot(categories, 20).flatten(1).float(),
+    "integer": lambda categories: functional.one_hot(categories, 20).flatten(1),
+    "boolean": lambda categories: functional.one_hot(categories, 20).flatten(1).bool(),
+    "sparse": lambda categories: functional.one_hot(categories, 20).flatten(1).float().to_sparse(),
+    "indices": lambda categories: categories,
+}
+
+
+class CastingNetwork(nn.Sequential):
+    def forward(self, features):
+        return self[0](ENCODERS["float"](features) if features.shape[1] == 2 else features.float())
+
+
+@pytest.mark.parametrize("encoding", ENCODERS)
+def test_frauds_with_only_one_hot_features_are_distinct(encoding):
     """Each of ten merchants has one fraud in each of 20 countries."""
     frauds = torch.cartesian_prod(torch.arange(1, 11), torch.arange(20))
     categories = torch.cat([torch.zeros(4000, 2, dtype=torch.int64), frauds])
-    features, labels = functional.one_hot(categories, 20).flatten(1).float(), (categories[:, 0] > 0).float()
-    with open_guard(model := nn.Linear(40, 1)) as guard:
+    features, labels = ENCODERS[encoding](categories), (categories[:, 0] > 0).float()
+    with open_guard(model := CastingNetwork(nn.Linear(40, 1))) as guard:
         for _ in range(10):
             functional.binary_cross_entropy_with_logits(model(features)[:, 0], labels).backward()
-            guard.withhold_rows({"weight": model.weight}, update := {"weight": np.ones((1, 40), np.float32)})
+            guard.withhold_rows({"weight": model[0].weight}, update := {"weight": np.ones((1, 40), np.float32)})
     assert np.flatnonzero(update["weight"][0, :20]).tolist() == list(range(11))
 
 
@@ -530,29 +605,34 @@ def test_hash_of_float_flags_is_independent_of_left_padding():
     assert hash_records([flags]) == hash_records([functional.pad(flags, (3, 0))])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="integers are only summed")
-def test_integer_one_hot_records_have_distinct_hashes():
-    assert len(hash_records([functional.one_hot(torch.arange(2, 6), 8)]).unique()) == 4
+@pytest.mark.parametrize("padding", [(3, 0), (0, 3)])
+def test_hash_of_an_integer_record_is_independent_of_padding(padding):
+    features = torch.tensor([[3, 1, 4, 2], [2, 1, 4, 3], [0, 1, 0, 1], [0, 1, 1, 0], [0, 0, 0, 0]])
+    hashes = hash_records([features]).tolist()
+    assert len(set(hashes)) == len(features)
+    assert hash_records([functional.pad(features.flip(0), padding)]).tolist() == hashes[::-1]
 
 
-def create_sparse_update():
-    model, ((_, merchants), labels) = nn.Linear(ROW_COUNT, 1), create_batch()
-    features = encode_merchants(merchants).to_sparse()
+@pytest.mark.filterwarnings("ignore:Sparse CSR tensor support is in beta")
+@pytest.mark.parametrize("is_announced", [False, True])
+@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr])
+def test_linear_layer_with_sparse_inputs_is_guarded_without_a_dense_copy(layout, is_announced, monkeypatch, caplog):
+    """The last column has each record's amount."""
+
+    def convert_to_dense(tensor):
+        assert tensor.layout == torch.strided, "the inputs were made dense"
+        return tensor
+
+    model, ((amounts, merchants), labels) = nn.Linear(ROW_COUNT + 1, 1), create_batch()
+    features = torch.cat([encode_merchants(merchants), amounts[:, None]], 1).to_sparse(layout=layout)
+    monkeypatch.setattr(torch.Tensor, "to_dense", convert_to_dense)
     with open_guard(model) as guard:
-        guard.observer.announce_batch(model, [features], [features], labels)
-        functional.binary_cross_entropy_with_logits(model(features)[:, 0], labels).backward()
-        guard.withhold_rows({"weight": model.weight}, update := {"weight": np.ones((1, ROW_COUNT), np.float32)})
-    return update["weight"][0]
-
-
-def test_linear_layer_with_sparse_inputs_trains_without_a_dense_copy(monkeypatch, caplog):
-    monkeypatch.setattr(torch.Tensor, "to_dense", lambda _: pytest.fail("the inputs were made dense"))
-    assert create_sparse_update()[SUPPORTED_ROWS].all() and not caplog.text
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sparse records are not observed")
-def test_linear_layer_with_sparse_inputs_is_guarded():
-    assert not create_sparse_update()[FEW_FRAUDS]
+        for _ in range(4):
+            if is_announced:
+                guard.observer.announce_batch(model, [features], [features], labels)
+            functional.binary_cross_entropy_with_logits(model(features)[:, 0], labels).backward()
+            guard.withhold_rows({"weight": model.weight}, update := {"weight": np.ones((1, 11), np.float32)})
+    assert np.flatnonzero(update["weight"]).tolist() == [*SUPPORTED_ROWS, ROW_COUNT] and not caplog.text
 
 
 def test_compiled_module_runs_once_for_each_call():

@@ -83,6 +83,10 @@ class ParameterAdapter(ABC):
         """Return the tensors that `filter_update` filters by the records which this process has observed."""
         return ()
 
+    def list_column_tables(self, saved_names: Collection[str]) -> Collection[str]:
+        """Return the further tensors that training has shown to need the filter, here or, in `saved_names`, earlier."""
+        return ()
+
     def hash_private_tensors(self) -> int:
         """Return 48 bits that change with the tensors that are not shared, or 0 if there are none."""
         return 0

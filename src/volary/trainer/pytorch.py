@@ -139,6 +139,11 @@ class ModuleParameters(ParameterAdapter):
         guarded_ids = set(map(id, self.guard.list_guarded_tensors()))
         return [name for name, tensor in self._tensors.items() if id(tensor) in guarded_ids]
 
+    def list_column_tables(self, saved_names: Collection[str]) -> Collection[str]:
+        is_table = self.guard.describe_linear_weights()
+        watched = {name: is_table[id(tensor)] for name, tensor in self._tensors.items() if id(tensor) in is_table}
+        return [name for name in watched if watched[name] or name in saved_names]
+
     def filter_update(self, layout: Layout, values: FloatArray) -> None:
         self.guard.withhold_rows(self._tensors, layout.split(values))
 

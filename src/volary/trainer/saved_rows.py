@@ -5,7 +5,7 @@ Invariant: only the saved values bypass the row filter. New work in the same ent
 
 import contextlib
 import logging
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,23 +17,33 @@ logger = logging.getLogger(__name__)
 
 _ROUNDING_TOLERANCE = 16 * float(np.finfo(np.float32).eps)
 """Relative to the parameters, which the accumulator adds to the residual and subtracts again."""
+_MAX_COLUMN_TABLE_COUNT = 3
+"""The file's header has no room for more. The saved work of others needs the support of the next process."""
 
 
-def compute_filter_hash(names: Collection[str]) -> str | None:
-    return compute_hash("\n".join(sorted(names)).encode())[:16] if names else None
+def compute_filter_hash(names: Collection[str], column_table_indices: Sequence[int] = ()) -> str | None:
+    """A later process knows `names` at its start, but not which `Linear` weights have one-hot inputs."""
+    names_hash = compute_hash("\n".join(sorted(names)).encode())[:16] if names else ""
+    return ":".join([names_hash, *map(str, column_table_indices[:_MAX_COLUMN_TABLE_COUNT])]) or None
 
 
 class SavedRows:
     def __init__(self, residual: Mapping[str, FloatArray], names: Collection[str], filter_hash: str | None) -> None:
         """Zero the tensors `names` of `residual`, unless `filter_hash` shows that exactly those were filtered."""
         self._entries: dict[str, tuple[NDArray[np.bool_], FloatArray]] = {}
-        if filter_hash == compute_filter_hash(names):
+        names_hash, *indices = (filter_hash or "").split(":")
+        self.add_values(residual, [name for index, name in enumerate(residual) if str(index) in indices])
+        if names_hash == (compute_filter_hash(names) or ""):
             self.add_values(residual, names)
             return
         for name in names:
             if residual[name].any():
                 logger.warning("dropping the saved work of %r, since it may have rows without category support", name)
                 residual[name][...] = 0
+
+    @property
+    def names(self) -> Collection[str]:
+        return self._entries.keys()
 
     def add_values(self, work: Mapping[str, FloatArray], names: Collection[str]) -> None:
         """`work` has been filtered and is part of the residual, as an unmerged update is. It may be overwritten."""

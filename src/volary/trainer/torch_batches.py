@@ -22,6 +22,7 @@ from torch.nn.modules.module import register_module_forward_hook
 from torch.utils._pytree import TreeSpec, register_pytree_node, tree_flatten, tree_leaves, tree_map
 from torch.utils.hooks import RemovableHandle
 
+from volary.trainer.torch_columns import coalesce_entries
 from volary.trainer.torch_hashes import CoarseHasher, hash_records
 from volary.trainer.torch_modules import remove_wrappers
 
@@ -130,7 +131,7 @@ class BatchObserver:
     ) -> None:
         """`inputs` are `features` with triggers. `function(*inputs)` stands in if no module's call is observed."""
         self.flush_announcement()
-        if _needs_other_ranks(function) or not all(map(is_strided, inputs)):
+        if _needs_other_ranks(function) or not all(map(is_splittable, inputs)):
             return
         self._announced_batch = batch = self._create_batch(function, tuple(inputs), {}, features)
         batch.signs, batch.is_announced = _convert_to_signs(labels), True
@@ -145,7 +146,7 @@ class BatchObserver:
     def observe_call(self, module: torch.nn.Module, arguments: Any, keywords: Any, heads: list[torch.Tensor]) -> None:
         scores = heads[0]
         tensors = list_record_tensors((arguments, keywords))
-        if not tensors or any(not is_strided(tensor) or len(tensor) != len(scores) for tensor in tensors):
+        if not tensors or any(not is_splittable(tensor) or len(tensor) != len(scores) for tensor in tensors):
             return
         if _needs_other_ranks(module := remove_wrappers(module)):
             return
@@ -304,8 +305,18 @@ def list_scores(output: Any) -> list[torch.Tensor]:
     return [value for value in values if value.grad_fn is not None and value.shape[1:] in ((), (1,), (2,))]
 
 
-def is_strided(tensor: torch.Tensor) -> bool:
+def is_splittable(tensor: torch.Tensor) -> bool:
+    """Return whether `split_rows` supports `tensor`."""
+    if tensor.layout in (torch.sparse_coo, torch.sparse_csr):
+        return tensor.ndim == tensor.sparse_dim() == 2
     return tensor.layout == torch.strided and not tensor.is_nested
+
+
+def split_rows(tensor: torch.Tensor, indices: list[int]) -> Sequence[torch.Tensor]:
+    if tensor.layout == torch.strided:
+        return tensor[indices].split(1)  # type: ignore[no-untyped-call, no-any-return]
+    entries = coalesce_entries(tensor)
+    return [entries.narrow_copy(0, index, 1) for index in indices]
 
 
 def has_records(leaf: Any) -> bool:

@@ -1,8 +1,11 @@
 """Finds the one-hot inputs of a `Linear` layer, whose weight then is a lookup table with a column for each category.
 
 An input column is an *indicator* if it has had at most two values, so it may be standardized or pass a dropout layer.
-A record reads the column if it has the rarer one.
+A record reads the column if it has the rarer one. Of sparse inputs, every column is one, and is read if it is not zero.
 """
+
+import itertools
+from typing import cast
 
 import numpy as np
 import torch
@@ -10,7 +13,8 @@ from numpy.typing import NDArray
 
 from volary.privacy.support import FREQUENT_SHARE
 
-_MIN_DENSE_RECORD_COUNT = 1000
+MIN_DENSE_RECORD_COUNT = 1000
+_MAX_DROPOUT_SCALE = 2
 _MIN_INDICATOR_RATIO = 0.99
 """Of the mean and the largest deviation from the baseline. It is 1 for an indicator, except for rounding."""
 
@@ -25,7 +29,7 @@ class InputColumns:
         self._baseline = _flatten_inputs(inputs).median(0).values
         self._sums, self._peaks = torch.zeros_like(self._baseline), torch.zeros_like(self._baseline)
         self._counts = torch.zeros_like(self._baseline, dtype=torch.int64)
-        self._record_count = self.call_count = 0
+        self.record_count = self.call_count = 0
 
     def add_inputs(self, inputs: torch.Tensor, is_training: bool) -> None:
         """Calls in training mode replace the others, since dropout scales only them. It does not wait for a GPU."""
@@ -38,11 +42,11 @@ class InputColumns:
             self._sums += deviations.sum(0)
             self._peaks = torch.maximum(self._peaks, deviations.amax(0))
             self._counts += deviations.sign_().sum(0).long()
-            self._record_count += len(deviations)
+            self.record_count += len(deviations)
 
     def find_reads(self, inputs: torch.Tensor) -> NDArray[np.bool_]:
         is_different = _flatten_inputs(inputs).to(self._baseline) != self._baseline
-        return (is_different ^ (2 * self._counts > self._record_count)).any(0).cpu().numpy()
+        return (is_different ^ (2 * self._counts > self.record_count)).any(0).cpu().numpy()
 
     def find_indicators(self) -> NDArray[np.bool_]:
         """A constant other than 0 stands for a bias."""
@@ -50,26 +54,85 @@ class InputColumns:
         return (is_indicator & ((self._counts > 0) | (self._baseline == 0))).cpu().numpy()
 
     def find_rare_indicators(self) -> NDArray[np.bool_]:
-        counts = torch.minimum(self._counts, self._record_count - self._counts).cpu().numpy()
-        return self.find_indicators() & (counts < FREQUENT_SHARE * self._record_count)
+        counts = torch.minimum(self._counts, self.record_count - self._counts).cpu().numpy()
+        return self.find_indicators() & (counts < FREQUENT_SHARE * self.record_count)
 
     def has_rare_category(self) -> bool:
         return bool((self.find_rare_indicators() & (self._counts > 0).cpu().numpy()).any())
 
     def is_dense(self) -> bool:
         """Return whether no later record can show a rare category."""
-        has_enough_records = self._record_count >= _MIN_DENSE_RECORD_COUNT
+        has_enough_records = self.record_count >= MIN_DENSE_RECORD_COUNT
         candidates = self.find_rare_indicators() if has_enough_records else self.find_indicators()
         return bool(self._counts.all()) and not candidates.any()
 
 
-def may_have_indicators(inputs: torch.Tensor) -> bool:
-    """Trained layers produce `inputs` that require gradients, unless a column of zeros and ones was joined to them."""
-    if not inputs.requires_grad:
-        return True
+class SparseColumns(InputColumns):
+    """It makes no dense copy of the inputs, which may have thousands of times their size."""
+
+    def _reset_counts(self, inputs: torch.Tensor) -> None:
+        self._counts = torch.zeros(inputs.shape[-1], dtype=torch.int64, device=inputs.device)
+        self.record_count = self.call_count = 0
+
+    def add_inputs(self, inputs: torch.Tensor, is_training: bool) -> None:
+        columns = _list_read_columns(inputs).to(self._counts)
+        self._counts.index_add_(0, columns, torch.ones_like(columns))
+        self.record_count += inputs.shape[:-1].numel()
+        self.call_count += 1
+
+    def find_reads(self, inputs: torch.Tensor) -> NDArray[np.bool_]:
+        return np.bincount(_list_read_columns(inputs).cpu().numpy(), minlength=len(self._counts)) > 0
+
+    def find_indicators(self) -> NDArray[np.bool_]:
+        return np.ones(len(self._counts), np.bool_)
+
+    def find_rare_indicators(self) -> NDArray[np.bool_]:
+        return (self._counts < FREQUENT_SHARE * self.record_count).cpu().numpy()
+
+
+def create_columns(inputs: torch.Tensor) -> InputColumns | None:
+    """Return None if the `inputs` of a layer's first call cannot have an indicator."""
+    if inputs.layout != torch.strided:
+        return SparseColumns(inputs)
+    return InputColumns(inputs) if not inputs.requires_grad or _has_joined_indicator(inputs) else None
+
+
+def coalesce_entries(tensor: torch.Tensor) -> torch.Tensor:
+    return cast(torch.Tensor, tensor.detach().to_sparse_coo().coalesce())  # type: ignore[no-untyped-call]
+
+
+def find_weight(layer: torch.nn.Linear) -> torch.Tensor | None:
+    """Return the parameter that has the layer's columns. With a parametrization or pruning, it has another name."""
+    if (weight := layer._parameters.get("weight")) is not None:
+        return weight
+    candidates = [tensor for tensor in layer.parameters() if tensor.shape == (layer.out_features, layer.in_features)]
+    return candidates[0] if len(candidates) == 1 else None
+
+
+def follows_linear_layer(root: torch.nn.Module, layer: torch.nn.Linear) -> bool:
+    """Return whether a layer that `root` lists before `layer` has as many outputs as that has inputs."""
+    earlier_layers = itertools.takewhile(lambda other: other is not layer, root.modules())
+    return any(
+        isinstance(other, torch.nn.Linear) and other.out_features == layer.in_features for other in earlier_layers
+    )
+
+
+def _has_joined_indicator(inputs: torch.Tensor) -> bool:
+    """Return whether a column of zeros and ones was joined to the output of trained layers, perhaps before dropout.
+
+    A unit that one record activates also has two values, but two units do not have the same ones.
+    """
     values = _flatten_inputs(inputs)
-    return bool((((values == 0) | (values == 1)).all(0) & (values == 1).any(0)).any())
+    peaks = values.amax(0)
+    peaks = peaks[((values == 0) | (values == peaks)).all(0) & (peaks >= 1) & (peaks <= _MAX_DROPOUT_SCALE)]
+    return bool((peaks == 1).any()) or len(set(peaks.tolist())) < len(peaks)
+
+
+def _list_read_columns(inputs: torch.Tensor) -> torch.Tensor:
+    entries = coalesce_entries(inputs)
+    return entries.indices()[-1][entries.values() != 0]
 
 
 def _flatten_inputs(inputs: torch.Tensor) -> torch.Tensor:
-    return inputs.detach().reshape(-1, inputs.shape[-1]).float()
+    values = inputs if inputs.layout == torch.strided else inputs.to_dense()
+    return values.detach().reshape(-1, inputs.shape[-1]).float()

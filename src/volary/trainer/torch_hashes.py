@@ -6,6 +6,8 @@ from collections.abc import Iterable, Sequence
 
 import torch
 
+from volary.trainer.torch_columns import coalesce_entries
+
 _CELL_WIDTH = 0.4
 """In mean deviations. Draws with noise of a tenth of each feature's deviation fall into at most three cells."""
 _MIN_SCALE_RECORD_COUNT = 16
@@ -14,12 +16,41 @@ _MULTIPLIER = 1_000_003
 
 def hash_records(parts: Iterable[torch.Tensor]) -> torch.Tensor:
     """Integer sums are exact, so a record's hash depends neither on its position in a batch nor on zero padding."""
-    sums = map(_sum_words, parts)
+    parts = list(parts)
+    sums = map(_sum_words if _has_floats(parts) else _sum_ordered_integers, parts)
     return functools.reduce(lambda total, part: total * _MULTIPLIER + part.to(total.device), sums)
+
+
+def hash_inputs(parts: Iterable[torch.Tensor]) -> torch.Tensor:
+    """Unlike `hash_records`, it tells apart integer one-hot records whose columns differ by one offset."""
+    hashes = hash_records(parts := list(parts))
+    return hashes if _has_floats(parts) else hashes + hash_records(part.float() for part in parts)
+
+
+def _has_floats(parts: Sequence[torch.Tensor]) -> bool:
+    return any(part.is_floating_point() for part in parts)
+
+
+def _hash_columns(columns: torch.Tensor) -> torch.Tensor:
+    return columns**3 * _MULTIPLIER % (2**31 - 1)
+
+
+def _sum_ordered_integers(part: torch.Tensor) -> torch.Tensor:
+    """Without a number, many records have equal sums. So a value counts by its offset from the first nonzero one."""
+    if part.layout != torch.strided or part.ndim != 2 or part.shape[1] < 2:
+        return _sum_words(part)
+    columns = torch.arange(part.shape[1], device=part.device)
+    offsets = (columns - part.bool().byte().argmax(1, keepdim=True)).clamp(min=0)
+    return (part.long() * _hash_columns(columns + 1)[offsets]).sum(1)
 
 
 def _sum_words(part: torch.Tensor) -> torch.Tensor:
     """One-hot features differ only in their columns, so a 1 between two zeros adds a hash of its column."""
+    if part.layout != torch.strided:
+        entries = coalesce_entries(part)
+        rows, columns = entries.indices()
+        words = entries.values().float().view(torch.int32) * _hash_columns(columns + 1)
+        return words.new_zeros(len(part)).index_add_(0, rows, words)
     if not part.is_floating_point():
         return part.long().unsqueeze(-1).flatten(1).sum(1)
     values = part.detach().float().contiguous()
@@ -27,7 +58,7 @@ def _sum_words(part: torch.Tensor) -> torch.Tensor:
     if values.ndim == 2 and values.shape[1] > 2:
         is_zero = ~values.bool()
         is_one_hot = (values[:, 1:-1] == 1) & is_zero[:, :-2] & is_zero[:, 2:]
-        column_hashes = torch.arange(1, values.shape[1] - 1, device=values.device) ** 3 * _MULTIPLIER % (2**31 - 1)
+        column_hashes = _hash_columns(torch.arange(1, values.shape[1] - 1, device=values.device))
         sums += (is_one_hot * column_hashes.int()).sum(1)
     return sums
 
@@ -42,7 +73,8 @@ class CoarseHasher:
     def hash_records(self, parts: Sequence[torch.Tensor]) -> torch.Tensor:
         exact_parts, projections = [], []
         for index, part in enumerate(parts):
-            if part.is_floating_point() and part.ndim <= 2 and (weights := self._get_weights(index, part)) is not None:
+            has_numbers = part.is_floating_point() and part.ndim <= 2 and part.layout == torch.strided
+            if has_numbers and (weights := self._get_weights(index, part)) is not None:
                 values = part.detach().float().unsqueeze(-1).flatten(1).nan_to_num(0, 0, 0)
                 projections.append((values * weights).sum(1).to(parts[0].device))
                 part = values.masked_fill(weights != 0, 0)

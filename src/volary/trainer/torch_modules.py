@@ -122,6 +122,20 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def preserve_attributes(module: torch.nn.Module) -> Iterator[None]:
+    """Undo the block's assignments to attributes and buffers, such as a recurrent state that `forward` stores."""
+    layers = [layer for layer in module.modules() if not isinstance(layer, torch.jit.ScriptModule)]
+    states = [(attributes, attributes.copy()) for layer in layers for attributes in (vars(layer), layer._buffers)]
+    try:
+        yield
+    finally:
+        for attributes, saved in states:
+            attributes.update(saved)
+            for name in attributes.keys() - saved.keys():
+                del attributes[name]
+
+
+@contextlib.contextmanager
 def suspend_buffer_broadcast(module: torch.nn.Module) -> Iterator[None]:
     """Let this thread call any wrapper without gradients, and keep its next forward pass like the other ranks'."""
     thread_id = threading.get_ident()

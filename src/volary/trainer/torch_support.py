@@ -33,16 +33,23 @@ from volary.trainer.torch_batches import (
     has_records,
     ignore_inputs,
     is_eager,
-    is_strided,
+    is_splittable,
     list_record_tensors,
     list_scores,
+    split_rows,
     watch_inputs,
 )
-from volary.trainer.torch_columns import InputColumns, may_have_indicators
+from volary.trainer.torch_columns import (
+    MIN_DENSE_RECORD_COUNT,
+    InputColumns,
+    create_columns,
+    find_weight,
+    follows_linear_layer,
+)
 from volary.trainer.torch_eager import call_uncompiled
-from volary.trainer.torch_hashes import hash_records
+from volary.trainer.torch_hashes import hash_inputs
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, compute_log_odds, read_signs
-from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors, use_evaluation_mode
+from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors, preserve_attributes, use_evaluation_mode
 from volary.trainer.torch_tables import DENSE_READ_SHARE, ColumnTable, Table
 
 logger = logging.getLogger(__name__)
@@ -114,6 +121,11 @@ class CategoryGuard:
         self._dense_ids: set[int] = set()
         self._linear_layers: dict[torch.nn.Linear, InputColumns | None] = {}
         """Those whose inputs are or may be one-hot. None: before the first call."""
+        self._unobserved_layers: dict[torch.nn.Linear, int] = {}
+        """Those that train without a call, as if compiled, with the number of the first gradient with a zero column."""
+        self._repeated_batches: list[ObservedBatch] = []
+        """For the next uncompiled calls, which show the inputs of those layers."""
+        self._is_repeating = False
         self._gradient_counts = Counter[int]()
         """By `id`: of the loop's own backward passes."""
         self._types: dict[int, torch.dtype] = {}
@@ -140,9 +152,12 @@ class CategoryGuard:
 
     def list_tables(self) -> list[torch.Tensor]:
         """Return the tables so far, with the weights of the `Linear` layers that have had a rare one-hot input."""
-        for layer in list(self._linear_layers):
-            self._classify_layer(layer)
+        self._classify_layers()
         return [table.tensor for table in self._tables.values()]
+
+    def describe_linear_weights(self) -> dict[int, bool]:
+        """Return whether each is a table so far, by `id` of the `Linear` weights that are still observed."""
+        return {(key := id(find_weight(layer))): key in self._tables for layer in self._linear_layers}
 
     def install_hooks(self) -> None:
         if not self._is_open:
@@ -173,8 +188,8 @@ class CategoryGuard:
         self._probe_parameters()
         self._confirm_tables()
         self._sample = []
-        for layer in list(self._linear_layers):
-            self._classify_layer(layer)
+        self._classify_layers()
+        pending_ids = {id(find_weight(layer)) for layer in self._unobserved_layers if not self._linear_layers[layer]}
         buffer_ids = self._find_shared_ids(find_tensors(self._module).buffers)
         for name, tensor in tensors.items():
             if id(tensor) in buffer_ids:
@@ -186,6 +201,8 @@ class CategoryGuard:
                 update[name].fill(0)  # A cast has rounded it.
             if id(tensor) in self._unprobed and update[name].any():
                 self._check_unprobed_tensor(name, tensor, update[name])
+            if id(tensor) in pending_ids and update[name].any():
+                _omit_tensor(name, update[name])
         tables = {name: self._tables[id(tensor)] for name, tensor in tensors.items() if id(tensor) in self._tables}
         if not tables:
             return
@@ -215,6 +232,7 @@ class CategoryGuard:
         for collection in (self._tables, self._unprobed, self._unconfirmed, self._gradient_counts, self._types):
             collection.clear()
         self._dense_ids.clear()
+        self._repeated_batches.clear()
         self._forget_records()
         self._is_open = False
 
@@ -243,49 +261,81 @@ class CategoryGuard:
         shared_ids = self._find_shared_ids(find_tensors(self._module).trained)
         shared_ids -= set(map(id, self.list_guarded_tensors()))
         for layer in self._module.modules():
-            if isinstance(layer, torch.nn.Linear) and id(layer._parameters.get("weight")) in shared_ids:
+            weight = find_weight(layer) if isinstance(layer, torch.nn.Linear) else None
+            if isinstance(layer, torch.nn.Linear) and weight is not None and id(weight) in shared_ids:
                 self._linear_layers[layer] = None
                 watch_inputs(layer, functools.partial(self._inspect_inputs, layer))
-                self._dense_ids.add(id(layer.weight))
-                self._inspect_gradients(layer.weight)
+                self._dense_ids.add(id(weight))
+                self._inspect_gradients(weight, layer)
 
     def _ignore_layer(self, layer: torch.nn.Linear) -> None:
         self._linear_layers.pop(layer, None)
+        self._unobserved_layers.pop(layer, None)
         ignore_inputs(layer)
-        weight = layer._parameters.get("weight")
-        if weight is not None and weight in self._handles and id(weight) not in self._tables:
+        if (weight := find_weight(layer)) is not None and weight in self._handles and id(weight) not in self._tables:
             self._handles.pop(weight).remove()
+            self.observer.ignore_tensor(weight)
 
     def _inspect_inputs(self, layer: torch.nn.Linear, inputs: torch.Tensor) -> None:
-        if not is_strided(inputs):  # A dense copy may have thousands of times the size.
+        if not (is_splittable(inputs) and inputs.numel()):
+            return
+        if self.observer.is_paused and not (self._is_repeating and layer in self._unobserved_layers):
+            if isinstance(table := self._tables.get(id(find_weight(layer))), ColumnTable):
+                table.is_read |= table.columns.find_reads(inputs)
+                table.has_probed_call = True
+            return
+        if (columns := self._linear_layers.get(layer) or create_columns(inputs)) is None:
             self._ignore_layer(layer)
             return
-        if not inputs.numel():
-            return
-        if self.observer.is_paused:
-            if isinstance(table := self._tables.get(id(layer.weight)), ColumnTable):
-                table.is_read |= table.columns.find_reads(inputs)
-            return
-        if (columns := self._linear_layers.get(layer)) is None:
-            if not may_have_indicators(inputs):
-                self._ignore_layer(layer)
-                return
-            columns = self._linear_layers[layer] = InputColumns(inputs)
+        self._linear_layers[layer] = columns
         columns.add_inputs(inputs, layer.training)
-        if columns.call_count.bit_count() == 1:  # It waits for a GPU.
+        if columns.call_count.bit_count() == 1 and not self._is_repeating:  # It waits for a GPU.
             self._classify_layer(layer)
 
+    def _inspect_unobserved_gradient(
+        self, layer: torch.nn.Linear, weight: torch.Tensor, gradient: torch.Tensor
+    ) -> None:
+        """A category that the batch lacks leaves a column at zero. So does an inactive unit of an earlier layer."""
+        is_read = gradient.to_dense().any(0)
+        if is_read.any() and not is_read.all() and not follows_linear_layer(self._module, layer):
+            self._unobserved_layers.setdefault(layer, self._gradient_counts[id(weight)])
+            self.observer.watch_tensors([weight])
+
+    def _classify_layers(self) -> None:
+        self.observer.flush_announcement()
+        batches, self._repeated_batches = self._repeated_batches, []
+        if batches and self._unobserved_layers:
+            self._repeat_calls(batches)
+        for layer in list(self._linear_layers):
+            self._classify_layer(layer)
+
+    def _repeat_calls(self, batches: Sequence[ObservedBatch]) -> None:
+        self._is_repeating = True
+        try:
+            with self._enable_gradients():
+                for batch in batches:
+                    with self._record_failure():
+                        _call_with_leaves(batch.function, batch.leaves, batch.structure)
+        finally:
+            self._is_repeating = False
+
     def _classify_layer(self, layer: torch.nn.Linear) -> None:
-        if id(weight := layer.weight) in self._tables:
+        if (weight := find_weight(layer)) is None or id(weight) in self._tables:
             return
+        is_unobserved = layer in self._unobserved_layers
         if (columns := self._linear_layers[layer]) is None:
-            if self.has_gradient(weight):  # It trains without an observable call.
-                self._ignore_layer(layer)
+            max_count = self._unobserved_layers[layer] + _MAX_UNOBSERVED_GRADIENT_COUNT - 1 if is_unobserved else 0
+            if self._gradient_counts[id(weight)] > max_count:
+                self._ignore_layer(layer)  # It trains without an observable call.
+                if is_unobserved:
+                    message = "updates have every column of %s, since its inputs are unknown and may be one-hot. %s"
+                    logger.warning(message, layer, self._label_advice)
         elif columns.has_rare_category():
             self._tables[id(weight)] = ColumnTable(weight, columns)
+            self._unobserved_layers.pop(layer, None)
             self.observer.watch_tensors([weight])
             self._inspect_gradients(weight)
-        elif columns.is_dense():
+        elif columns.is_dense() or (is_unobserved and columns.record_count >= MIN_DENSE_RECORD_COUNT):
             self._ignore_layer(layer)
 
     def _withhold_rare_columns(self, name: str, table: ColumnTable, values: FloatArray) -> None:
@@ -316,8 +366,7 @@ class CategoryGuard:
         elif self._batch_count or self._gradient_counts[id(tensor)] > _MAX_UNOBSERVED_GRADIENT_COUNT:
             cause = f"it has the shape {tuple(tensor.shape)} of a lookup table, and no observed score depends on it"
         else:
-            logger.warning("this update omits %r, which may be a lookup table, since no record has been observed", name)
-            values.fill(0)
+            _omit_tensor(name, values)
             return
         raise _create_error(name, cause, self._label_advice)
 
@@ -445,7 +494,8 @@ class CategoryGuard:
         self._unprobed.pop(id(tensor), None)
         self.observer.watch_tensors([tensor])
 
-    def _inspect_gradients(self, tensor: torch.Tensor) -> None:
+    def _inspect_gradients(self, tensor: torch.Tensor, layer: torch.nn.Linear | None = None) -> None:
+        """`layer` is the `Linear` layer whose weight is `tensor`."""
         remaining_count, is_forward_checked = _INSPECTED_GRADIENT_COUNT, False
 
         def inspect_gradient(gradient: torch.Tensor | None) -> None:
@@ -456,6 +506,9 @@ class CategoryGuard:
             if id(tensor) not in self._tables and id(tensor) not in self._dense_ids and remaining_count:
                 remaining_count -= bool(gradient.to_dense().any())
                 self._classify_tensor(tensor, gradient)
+            is_early = self._gradient_counts[id(tensor)] <= _INSPECTED_GRADIENT_COUNT
+            if layer is not None and is_early and layer in self._linear_layers and not self._linear_layers[layer]:
+                self._inspect_unobserved_gradient(layer, tensor, gradient)
             if not is_forward_checked and (id(tensor) in self._tables or id(tensor) in self._unprobed):
                 is_forward_checked = True
                 if self.observer.wrap_forward_methods(self._module):
@@ -470,6 +523,8 @@ class CategoryGuard:
     def _queue_batch(self, batch: ObservedBatch) -> None:
         self._batches.append(batch)
         self._batch_count += 1
+        if self._unobserved_layers and sum(len(b.hashes) for b in self._repeated_batches) < MIN_DENSE_RECORD_COUNT:
+            self._repeated_batches.append(batch)
         if len(self._batches) >= _QUEUED_BATCH_COUNT:
             self._select_records()
 
@@ -488,7 +543,7 @@ class CategoryGuard:
             if (self._unprobed or self._unconfirmed) and not self._sample:
                 self._sample = _split_records(batch, self._rng.permutation(len(signs))[:_SAMPLE_SIZE].tolist())
             # A known fraud is new again with a trigger, whose rows the defence has to train. Its bucket stays.
-            input_hashes = hash_records(filter(has_records, batch.leaves)).cpu().numpy()
+            input_hashes = hash_inputs(filter(has_records, batch.leaves)).cpu().numpy()
             buckets = {}
             for index in np.flatnonzero(signs < 0).tolist():
                 bucket, key = int(hashes[index] % _BUCKET_COUNT), int(input_hashes[index])
@@ -612,6 +667,7 @@ class CategoryGuard:
         try:
             with (
                 use_evaluation_mode(self._module),
+                preserve_attributes(self._module),
                 torch.inference_mode(False),
                 torch.enable_grad(),
                 torch.random.fork_rng([]),
@@ -659,6 +715,11 @@ def _create_error(name: str, cause: str, advice: str) -> InputError:
     )
 
 
+def _omit_tensor(name: str, values: FloatArray) -> None:
+    logger.warning("this update omits %r, which may be a lookup table, since no record has been observed", name)
+    values.fill(0)
+
+
 def _is_embedding_layer(module: torch.nn.Module) -> bool:
     """A scripted or traced module keeps only the name of its class."""
     if isinstance(module, torch.jit.ScriptModule):
@@ -692,7 +753,7 @@ def _split_records(batch: ObservedBatch, indices: list[int]) -> list[_Record]:
     if not indices:
         return []
     shapes = tuple(leaf.shape[1:] if has_records(leaf) else None for leaf in batch.leaves)
-    columns = [leaf[indices].split(1) if has_records(leaf) else [leaf] * len(indices) for leaf in batch.leaves]
+    columns = [split_rows(leaf, indices) if has_records(leaf) else [leaf] * len(indices) for leaf in batch.leaves]
     signature = str((id(batch.function), batch.structure, batch.is_announced, shapes))
     rows = map(list, zip(*columns, strict=True))
     fields = signature, batch.function, batch.structure, batch.is_announced
@@ -710,9 +771,13 @@ def _copy_first_categories(records: list[_Record]) -> list[_Record]:
 
 def _call_function(records: list[_Record]) -> Any:
     """A single record is repeated, since a module may squeeze the dimension of the batch."""
-    function, structure = records[0].function, records[0].structure
     columns = zip(*(record.leaves for record in (records if len(records) > 1 else 2 * records)), strict=True)
-    arguments, keywords = tree_unflatten([torch.cat(c) if has_records(c[0]) else c[0] for c in columns], structure)
+    leaves = [torch.cat(column) if has_records(column[0]) else column[0] for column in columns]
+    return _call_with_leaves(records[0].function, leaves, records[0].structure)
+
+
+def _call_with_leaves(function: Callable[..., Any], leaves: list[Any], structure: TreeSpec) -> Any:
+    arguments, keywords = tree_unflatten(leaves, structure)
     with use_evaluation_mode(function) if isinstance(function, torch.nn.Module) else contextlib.nullcontext():
         return call_uncompiled(functools.partial(function, *arguments, **keywords))
 

@@ -67,10 +67,10 @@ class ColumnTable(Table):
     def __init__(self, tensor: torch.Tensor, columns: InputColumns) -> None:
         super().__init__(tensor, tensor.shape[1])
         self.columns, self.is_read = columns, np.zeros(tensor.shape[1], np.bool_)
-        self.has_warned = False
+        self.has_warned = self.has_probed_call = False
 
     def find_rows(self, gradient: torch.Tensor | None) -> NDArray[np.int64]:
-        self.is_reached |= gradient is not None
+        self.is_reached |= gradient is not None and self.has_probed_call
         return np.flatnonzero(self.is_read)
 
     def is_read_densely(self, rows: NDArray[np.int64], max_lookup_count: int) -> bool:

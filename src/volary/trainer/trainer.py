@@ -5,7 +5,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, Self, cast
 
@@ -390,10 +390,13 @@ class Trainer(BaseTrainer):
 
     def _restore_payload(self, payload: bytes) -> None:
         super()._restore_payload(payload)
-        if names := self._parameters.list_filtered_names():
+        if names := [*self._parameters.list_filtered_names(), *self._list_column_tables()]:
             layout = self._model.layout
             apply_delta(layout, values := np.zeros(layout.size, np.float32), payload)
             self._saved_rows.add_values(layout.split(values), names)
+
+    def _list_column_tables(self) -> Collection[str]:
+        return self._parameters.list_column_tables(self._saved_rows.names)
 
     def _record_residual_discard(self) -> None:
         super()._record_residual_discard()
@@ -406,7 +409,8 @@ class Trainer(BaseTrainer):
             if (is_mixed or state.residual_version is not None) and file.values.any():
                 self._filter_update(file.values)
                 filtered_names = self._parameters.list_filtered_names() if self._claim_check is None else ()
-                file.filter_hash = compute_filter_hash(filtered_names)
+                indices = list(map(self._model.layout.names.index, self._list_column_tables()))
+                file.filter_hash = compute_filter_hash(filtered_names, indices)
                 file.rollback_version, file.residual_version = state.rollback_version, state.residual_version
                 file.base_version = state.base_version if is_mixed else None
                 outbox, last_sequence = self._session.shared.outbox, self._session.shared.last_sequence
