@@ -9,6 +9,7 @@ import numpy as np
 import opacus
 import pytest
 import torch
+from opacus.grad_sample import GradSampleModuleExpandedWeights
 from torch import nn
 
 from tests.support.frameworks import run_store
@@ -263,13 +264,13 @@ COUPLED_LOSSES = {
 }
 
 
-def train_with_loss(tmp_path, compute_loss, loss_reduction, is_refused):
+def train_with_loss(tmp_path, compute_loss, loss_reduction, is_refused, wrap_module=opacus.GradSampleModule):
     """The two batches differ in size, and the loss has a penalty that is a mean."""
     backward, module = torch.autograd.backward, nn.Sequential(nn.Linear(4, 4), nn.Tanh(), nn.Linear(4, 1))
     with open_trainer(tmp_path, module) as trainer:
         sgd = torch.optim.SGD(module.parameters(), 1e-6)
         optimizer = PrivateOptimizer(trainer, module, sgd, max_grad_norm=1, step_seconds=0.01)
-        private_module = opacus.GradSampleModule(module, loss_reduction=loss_reduction)
+        private_module = wrap_module(module, loss_reduction=loss_reduction)
         with pytest.raises(InputError, match="does not bound") if is_refused else contextlib.nullcontext():
             for labels in (LABELS, LABELS[:-1]):
                 rows = next(optimizer.iterate_batches(labels, fraud_rate=1, legitimate_rate=1))
@@ -285,6 +286,14 @@ def train_with_loss(tmp_path, compute_loss, loss_reduction, is_refused):
 def test_gradient_of_a_record_must_not_depend_on_the_batch(tmp_path, name, loss_reduction):
     is_accepted = name in (MEAN_LOSSES if loss_reduction == "mean" else SUMMED_LOSSES)
     train_with_loss(tmp_path, (MEAN_LOSSES | SUMMED_LOSSES | COUPLED_LOSSES)[name], loss_reduction, not is_accepted)
+
+
+@pytest.mark.parametrize("loss_reduction", ["sum", "mean"])
+@pytest.mark.parametrize("name", ["default_reduction", "division", "sum", "focal", "pairwise"])
+def test_loss_is_verified_with_expanded_weights(tmp_path, name, loss_reduction):
+    is_accepted = name in (MEAN_LOSSES if loss_reduction == "mean" else SUMMED_LOSSES)
+    compute_loss = (MEAN_LOSSES | SUMMED_LOSSES | COUPLED_LOSSES)[name]
+    train_with_loss(tmp_path, compute_loss, loss_reduction, not is_accepted, GradSampleModuleExpandedWeights)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the graph does not show a constant's origin")

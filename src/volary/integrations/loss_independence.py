@@ -15,7 +15,8 @@ from torch.utils._pytree import tree_leaves
 
 from volary.protocol.errors import InputError
 
-_LAYER_NODE_NAME = "BackwardHookFunctionBackward"
+_LAYER_NODE_SUFFIXES = ("BackwardHookFunctionBackward", "PerSampleGradBackward")
+"""Of a layer with a hook, and of one with expanded weights."""
 _MEAN_REDUCTION = 1
 _UNSIGNED_RANGE = 2**64
 """A node reports a negative dimension as an unsigned integer."""
@@ -57,6 +58,8 @@ class LossCheck:
             return None
         hooks = (hook for layer in self._root.modules() for hook in layer._backward_hooks.values())
         is_multiplied = any(getattr(hook, "keywords", {}).get("loss_reduction") == "mean" for hook in hooks)
+        saved_values = tree_leaves([getattr(node, "__dict__", {}) for node, _ in paths])
+        is_multiplied |= any(getattr(value, "loss_reduction", None) == "mean" for value in saved_values)
         divisions = {division for _, division in paths}
         previous_divisor, self._previous_divisor = self._previous_divisor, row_count if "size" in divisions else None
         if "weights" in divisions:
@@ -80,7 +83,7 @@ def _find_layer_paths(loss: torch.Tensor, row_count: int) -> Iterator[tuple[Any,
         if node is None or path in visited:
             continue
         visited.add(path)
-        if node.name() == _LAYER_NODE_NAME:
+        if node.name().endswith(_LAYER_NODE_SUFFIXES):
             yield path
         else:
             own_division = _classify_division(node, row_count)
