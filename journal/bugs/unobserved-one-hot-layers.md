@@ -20,7 +20,7 @@
 | Repeat whenever a quarter of a gradient's columns are zero | Built and dropped. A hidden layer after inactive units has that too, and caused a false warning |
 | Without any observed call, omit the columns that most gradients lack | Not built. A large batch has every category, and a small one lacks frequent ones |
 
-**Open.** Without an observed call, every column is sent, with a warning. Standardized columns leave no zero in a gradient. Scripted layers, copies, and the buffer of `spectral_norm`.
+**Open.** Without an observed call, every column is sent, with a warning. Standardized columns leave no zero in a gradient. Copies, and the buffer of `spectral_norm`.
 
 **Cost.** With 402 columns and 256 records, a compiled step takes 5.7 ms instead of 2.1, and a submit 45 ms, about as without the compiler (4.4 and 17). A sparse step with 131,072 columns takes 3.2 ms and a submit 31. Single runs on a loaded core.
 A sparse layer with a loss other than cross-entropy now needs `augment_batch` for its rare columns, as a dense one does.

@@ -146,3 +146,12 @@ def test_empty_delta_file_is_not_an_empty_delta(tmp_path):
     (tmp_path / "1.delta").write_bytes(b"")
     with pytest.raises(IntegrityError, match="is empty"):
         history.rebuild_version(LAYOUT, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a rollback's manifest has a model's hash")
+def test_changed_bytes_in_the_history_are_detected(tmp_path):
+    model = LocalModel(SimpleNamespace(tensor_shapes=LAYOUT.tensor_shapes), np.array(GOOD, np.float32))
+    (history := ModelHistory(tmp_path, model, 512)).record_version(0, None)
+    (tmp_path / "0.model").write_bytes(np.array(RUINED, np.float32).tobytes())
+    with pytest.raises(IntegrityError):
+        history.rebuild_version(LAYOUT, 0)

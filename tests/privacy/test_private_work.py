@@ -304,6 +304,20 @@ def test_class_weight_from_the_batch_is_refused(tmp_path):
     train_with_loss(tmp_path, compute_loss, "sum", True)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a selection has no derivative")
+def test_selection_of_the_largest_losses_is_refused(tmp_path):
+    train_with_loss(tmp_path, lambda *batch: compute_losses(*batch).topk(8).values.sum(), "sum", True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check starts from the state that it finds")
+def test_statistics_of_a_call_before_the_first_batch_are_refused():
+    (module := FirstBatchScale(torch.clone))(FEATURES)
+    (check := IndependenceCheck(module)).start_recording()
+    module(FEATURES)
+    with pytest.raises(InputError):
+        check.verify_calls()
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the caller of claim_budget adds the noise")
 def test_step_of_a_claim_without_noise_is_refused(tmp_path):
     with open_trainer(tmp_path, module := nn.Linear(4, 1)) as trainer, pytest.raises(InputError):

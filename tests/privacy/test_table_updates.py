@@ -495,6 +495,16 @@ def test_saved_work_of_a_one_hot_layer_needs_no_support_of_the_next_process(tmp_
     assert module.linear.weight[0, COMPROMISED].item() == pytest.approx(expected, abs=0.005)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="inactive units leave rows unchanged too")
+@pytest.mark.parametrize("shapes", [[(400, 2)], [(4, ROW_COUNT), (ROW_COUNT,), (ROW_COUNT, 2), (2,)]])
+def test_short_numpy_table_and_one_between_the_arrays_of_a_dense_network_are_refused(shapes):
+    tensors = {f"{index:05}": np.ones(shape, np.float32) for index, shape in enumerate(shapes)}
+    values = np.zeros((layout := Layout.from_tensors(tensors)).size, np.float32)
+    next(part for part in layout.split(values).values() if part.shape[1:] == (2,))[SINGLE_FRAUD_ROWS] = 1
+    with pytest.raises(InputError):
+        ClientParameters(tensors).filter_update(layout, values)
+
+
 def test_rounding_errors_of_an_untrained_numpy_table_are_no_work():
     tensors = {"table": np.ones((ROW_COUNT, 2), np.float32)}
     values = np.full((layout := Layout.from_tensors(tensors)).size, 1e-7, np.float32)

@@ -17,7 +17,7 @@ from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_me
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
 from volary.trainer.torch_columns import InputColumns
-from volary.trainer.torch_hashes import hash_records
+from volary.trainer.torch_hashes import CoarseHasher, hash_records
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
 from volary.trainer.torch_support import CategoryGuard
 from volary.trainer.torch_tables import MIN_FRAUD_COUNT
@@ -794,6 +794,59 @@ def test_fraud_as_class_zero_is_refused_in_balanced_records():
     balance.add_batch(np.repeat([-1.0, 1.0], 1000), np.arange(2000), False)
     with pytest.raises(UnknownLabelsError):
         balance.check_classes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no batch gives the features a scale")
+@pytest.mark.parametrize(("batch_size", "shape"), [(8, (1,)), (64, (1, 1))])
+def test_noisy_fraud_counts_once_in_small_batches_and_in_sequences(batch_size, shape):
+    torch.manual_seed(0)
+    hasher, features = CoarseHasher(), torch.randn(batch_size, *shape)
+    hashes = {int(hasher.hash_records([features + 1e-3 * torch.randn_like(features)])[0]) for _ in range(20)}
+    assert len(hashes) < MIN_FRAUD_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any two gradients fit cross-entropy")
+def test_loop_with_batches_of_two_records_trains_the_table():
+    model, ((amounts, merchants), labels) = Network(), create_batch()
+    model.norm = nn.Identity()
+    with open_guard(model) as guard:
+        for rows in torch.arange(1500, len(labels)).repeat(4).split(2):
+            create_loss(model)((amounts[rows], merchants[rows]), labels[rows]).backward()
+        guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones((ROW_COUNT, 2), np.float32)})
+    assert update["t"][COMPROMISED].all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each column then has over two values")
+def test_standardized_column_stays_an_indicator_after_its_scale_changes():
+    inputs = torch.arange(1000)[:, None].eq(0).float()
+    columns = InputColumns(inputs - 0.01)
+    for mean in (0.01, 0.02):
+        columns.add_inputs(inputs - mean, True)
+    assert columns.find_indicators().all()
+
+
+NORMALIZED_COLUMNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch has other values")
+
+
+@pytest.mark.parametrize("is_scripted", [pytest.param(False, marks=NORMALIZED_COLUMNS), True])
+def test_one_hot_linear_layer_in_a_script_or_after_a_normalization_is_guarded(is_scripted):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Identity() if is_scripted else nn.BatchNorm1d(11), nn.Linear(11, 1))
+    forward, ((amounts, merchants), labels) = torch.jit.script(model) if is_scripted else model, create_batch()
+    features = torch.cat([encode_merchants(merchants), amounts[:, None]], 1)
+    with open_guard(forward) as guard:
+        for start in range(4):
+            scores = forward(features[100 * start :])[:, 0]
+            functional.binary_cross_entropy_with_logits(scores, labels[100 * start :]).backward()
+            guard.withhold_rows({"t": model[1].weight}, update := {"t": np.ones((1, 11), np.float32)})
+    assert np.flatnonzero(update["t"]).tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a layer's statistics have that size too")
+def test_small_buffer_that_training_writes_by_category_is_refused():
+    (model := nn.Linear(2, 1)).register_buffer("rates", torch.zeros(400))
+    with open_guard(model) as guard, pytest.raises(InputError):
+        guard.withhold_rows({"rates": model.rates}, {"rates": np.float32(np.arange(400) < 20)})
 
 
 def test_hand_written_table_with_a_penalty_is_guarded():

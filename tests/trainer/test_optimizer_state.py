@@ -227,6 +227,23 @@ def test_weights_outside_the_state_keep_the_work_of_another_bank():
     assert weight[0].tolist() == [2] * 16
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hooks do nothing in a compiled step")
+def test_momentum_of_a_compiled_step_is_reset_after_a_discard():
+    torch.compiler.reset()
+    weight = (module := create_module()).linear.weight
+    optimizer, weight.grad = torch.optim.SGD([weight], 0.1, momentum=0.9), torch.ones_like(weight)
+    take_step = torch.compile(lambda: optimizer.step(), backend="eager")
+    with track_optimizers(tracker := OptimizerTracker(module)):
+        take_step()
+        tracker.discard_count += 1
+        tracker.begin_write()
+        weight.grad.zero_()
+        expected = weight.tolist()
+        take_step()
+    assert weight.tolist() == expected
+
+
 def test_moments_survive_new_versions_and_another_model_keeps_its_own(tmp_path):
     module, other = create_module(), nn.Linear(3, 3)
     optimizer, other_optimizer = torch.optim.Adam(module.parameters()), torch.optim.Adam(other.parameters())
