@@ -9,3 +9,6 @@
 **Fix.** An empty delta is saved with a header, and an empty file counts as damage. The version is then downloaded if the store asks for it.
 
 **Test.** `test_empty_delta_file_is_not_an_empty_delta` in `tests/evaluation/test_disk_writes.py`.
+
+**A regression of this fix,** found by an independent tester of the upgrade (a model): release 0.8.0 had saved each empty delta as an empty file, so an upgraded trainer downloaded the model for a rollback to any later version of that segment.
+A rollback now accepts such a file, since it compares the hash. An evaluation still cannot rebuild those versions. `test_rollback_accepts_an_empty_delta_file_only_with_the_right_hash` shows it.

@@ -104,6 +104,18 @@ def test_replaced_model_leaves_no_copy_and_the_history_has_the_versions(tmp_path
         assert np.array_equal(values, expected)
 
 
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_rollback_accepts_an_empty_delta_file_only_with_the_right_hash(tmp_path, is_truncated):
+    """Release 0.8.0 wrote such a file for a version without a change."""
+    model = create_local_model()
+    (history := ModelHistory(tmp_path, model, 512)).record_version(0, None)
+    (tmp_path / "1.delta").touch()
+    rollback = SimpleNamespace(version=1, model_hash=describe_snapshot(1, model.values + is_truncated).model_hash)
+    change_entries(model, [5])
+    history.restore_version(position := Position(0, 3, ""), rollback)
+    assert model.position == (None if is_truncated else position)
+
+
 def test_ranges_beyond_the_end_of_a_file_are_an_error(tmp_path, monkeypatch):
     monkeypatch.setattr(model_files, "MIN_RANGE_READ_FILE_SIZE", 0)
     file = ModelFile.create_temporary(tmp_path, np.zeros(10, np.float32))

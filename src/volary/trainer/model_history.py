@@ -59,15 +59,18 @@ class HistoryReader:
     def has_version(self, version: int) -> bool:
         return self._find_segment(version) is not None
 
-    def _read_version(self, layout: Layout, version: int, values: FloatArray) -> None:
-        """Raise OSError or IntegrityError if a file is missing or truncated."""
+    def _read_version(self, layout: Layout, version: int, values: FloatArray, is_verified: bool = False) -> None:
+        """Raise OSError or IntegrityError if a file is missing or truncated.
+
+        Release 0.8.0 saved an empty delta as an empty file, which passes if the caller verifies the result's hash.
+        """
         if (start := self._find_segment(version)) is None:
             raise IntegrityError(f"the model history has no version {version}")
         with self._get_path(start, "model").open("rb") as file:
             if (byte_count := file.readinto(values.data)) != values.nbytes:
                 raise IntegrityError(f"read {byte_count} bytes of {file.name}, expected {values.nbytes}")
         for delta_version in range(start + 1, version + 1):
-            if not (delta := self._get_path(delta_version, "delta").read_bytes()):
+            if not (delta := self._get_path(delta_version, "delta").read_bytes()) and not is_verified:
                 raise IntegrityError(f"the file of the delta of version {delta_version} is empty")
             apply_delta(layout, values, delta)
 
@@ -128,7 +131,7 @@ class ModelHistory(HistoryReader):
             with model.lock:
                 model.prepare_change()
                 model.position = model.recent_deltas = None
-                self._read_version(model.layout, rollback.version, model.values)
+                self._read_version(model.layout, rollback.version, model.values, is_verified=True)
             model.apply_rollback(position, rollback)
         except (OSError, IntegrityError) as error:
             logger.warning("the history of version %d is damaged, so it is downloaded: %s", rollback.version, error)
