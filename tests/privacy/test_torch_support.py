@@ -476,6 +476,33 @@ def test_one_hot_linear_layer_without_labels_has_only_the_frequent_columns(is_an
     assert caplog.text.count("augment_batch") == (not is_announced)
 
 
+@pytest.mark.filterwarnings("ignore:Full backward hook", "ignore:Secure RNG", "ignore:In CPU autocast")
+@pytest.mark.parametrize("mode", ["hooks", "functorch", "ew"])
+@pytest.mark.parametrize("has_embedding", [False, True])
+def test_loop_with_the_privacy_engine_of_opacus_continues_after_an_update(has_embedding, mode, caplog):
+    opacus, (features, labels) = pytest.importorskip("opacus"), create_batch()
+    del (model := OneHotNetwork("plain")).scale
+    if has_embedding:
+        model.table = nn.Embedding(ROW_COUNT, 8)
+        model.forward = lambda amounts, merchants: amounts + model.output(model.table(merchants[:, None])).flatten()
+    private_model, optimizer, _ = opacus.PrivacyEngine().make_private(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), 0.01),
+        data_loader=torch.utils.data.DataLoader(torch.utils.data.TensorDataset(labels), batch_size=len(labels)),
+        noise_multiplier=1.0,
+        max_grad_norm=1.0,
+        grad_sample_mode=mode,
+    )
+    with open_guard(model) as guard:
+        for _ in range(6):
+            optimizer.zero_grad()
+            create_loss(private_model)(features, labels).backward()
+            optimizer.step()
+            guard.withhold_rows({"t": model.table.weight}, update := {"t": np.ones(model.table.weight.shape, "f4")})
+    assert np.flatnonzero(update["t"].any(int(has_embedding))[: RARE + 1]).tolist() == SUPPORTED_ROWS
+    assert "raised" not in caplog.text
+
+
 DENSE_GRADIENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gradient has no zero column")
 
 

@@ -148,6 +148,8 @@ class BatchObserver:
         tensors = list_record_tensors((arguments, keywords))
         if not tensors or any(not is_splittable(tensor) or len(tensor) != len(scores) for tensor in tensors):
             return
+        if type(module).__name__ == "GradSampleModuleExpandedWeights":  # Its calls give only per-sample gradients.
+            module = module.get_submodule("_module")
         if _needs_other_ranks(module := remove_wrappers(module)):
             return
         if not module.training and any(tensor.is_leaf and tensor.requires_grad for tensor in tensors):

@@ -123,10 +123,15 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
 
 @contextlib.contextmanager
 def preserve_attributes(module: torch.nn.Module) -> Iterator[None]:
-    """Undo the block's assignments to attributes and buffers, such as a recurrent state that `forward` stores."""
+    """Undo the block's assignments to attributes and buffers, such as a recurrent state that `forward` stores.
+
+    Its calls have no backward hooks of modules, since those of Opacus expect one for each call in training mode.
+    """
     layers = [layer for layer in module.modules() if not isinstance(layer, torch.jit.ScriptModule)]
     states = [(attributes, attributes.copy()) for layer in layers for attributes in (vars(layer), layer._buffers)]
     try:
+        for layer in layers:
+            vars(layer).update(_backward_hooks={}, _backward_pre_hooks={})
         yield
     finally:
         for attributes, saved in states:

@@ -320,8 +320,8 @@ class CategoryGuard:
             self._is_repeating = False
 
     def _classify_layer(self, layer: torch.nn.Linear) -> None:
-        if (weight := find_weight(layer)) is None or id(weight) in self._tables:
-            return
+        if not isinstance(weight := find_weight(layer), torch.nn.Parameter) or id(weight) in self._tables:
+            return  # During `functional_call`, another tensor stands in for the parameter.
         is_unobserved = layer in self._unobserved_layers
         if (columns := self._linear_layers[layer]) is None:
             max_count = self._unobserved_layers[layer] + _MAX_UNOBSERVED_GRADIENT_COUNT - 1 if is_unobserved else 0
