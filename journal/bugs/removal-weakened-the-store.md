@@ -22,7 +22,6 @@ And after any removal from three replicas, the loss of one disk needed a restore
 On real processes, commits resumed 3.8 s after the leader's crash, and 18 s after the lost disk's replica started. In the model, each of 2,400 schedules that end with the loss of a minority of the disks recovers.
 
 **Cost.** A replica whose machine is off, and so refuses no connection, is removed after 30 s instead of 10. A restart of a second one of three within that time waits for it.
-No member is removed unless the leader and enough of its peers have this release.
 
 **Limit.** The intact voter's saved member list lags etcd's by up to 0.2 s. If it is killed within that time after a removal, and the other voter's disk is lost as well, the store still needs a restore.
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster, block_peer_connections, revert_directory
@@ -17,6 +18,7 @@ from volary.store.supervisor.messages import (
     EtcdMember,
     GetReport,
     Membership,
+    ProbeReplica,
     Reply,
     Report,
     Request,
@@ -84,6 +86,22 @@ async def test_member_that_may_be_unfenced_is_removed_later_than_a_stopped_one(c
         return await count_members_after_removal(cluster, unreachable_timeout=600) == 2
 
     await wait_until(is_removed)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_leader_removes_a_stopped_member_beside_peers_of_release_0_8_0(tmp_path, replica_count):
+    async with EtcdCluster(tmp_path, replica_count) as cluster:
+        stopped, *others = await cluster.start()
+        await stopped.kill()
+        for replica in others:  # Each acts as the new release when it leads.
+            replica.dropped_operations = (ProbeReplica,)
+            create_report = replica.supervisor._create_report
+            replica.supervisor._create_report = lambda create=create_report: replace(create(), clock_time=None)
+
+        async def is_removed():
+            return await count_members_after_removal(cluster, unreachable_timeout=600) == replica_count - 1
+
+        await wait_until(is_removed)
 
 
 @pytest.mark.parametrize(("replica_count", "is_wiped"), [(3, True), (3, False), (5, True)])

@@ -92,11 +92,13 @@ class Voters:
             if member.peer_url in absences:
                 self._silent_since[member] = silent_since.get(member, start_time)
 
-        silent_urls, answering_ids = set(), [peer_ids[url] for url in reports]
+        # Release 0.8.0, which sends no clock, cannot probe for the leader. It accepts the leader's finding.
+        answering_ids = [peer_ids[url] for url, report in reports.items() if report.clock_time is not None]
+        silent_urls, leader_vote_count = set(), 1 + len(reports) - len(answering_ids)
         for member, since in self._silent_since.items():
             if (seconds := time.monotonic() - since) >= timeout:
                 findings = await self._peers.collect_absences(peer_ids[member.peer_url], answering_ids)
-                findings.append(absences[member.peer_url])
+                findings += leader_vote_count * [absences[member.peer_url]]
                 count = len(findings) if seconds >= unreachable_timeout else findings.count(Absence.STOPPED)
                 if count >= count_required_peers(len(peer_urls)):
                     silent_urls.add(member.peer_url)
