@@ -91,7 +91,8 @@ def test_converted_file_keeps_its_holdout(tmp_path, time_column, options):
         (r'{0};{1};"a\\{0}";0', {}, {"escape_character": "\\"}),
         ("{0};{1};2.10;0", {"decimal_categories": "text"}, {"decimal_categories": "number"}),
         ("{0};{1};a;0", {}, {"timestamp_format": "%y%m%d%H%M"}),
-        ("{0};{1};a;0", {}, {"timestamp_format": "unix_us"}),
+        ("{0};{0}000;a;0", {"timestamp_format": "unix_s"}, {"timestamp_format": "unix_ms"}),
+        ("{0};{1};a;0", {}, {"timestamp_format": "unix_s"}),
         ("{0};{1};a;0", {}, {"holdout_fraction": 0.3}),
         ("{0};{1};a;0", {"holdout_fraction": 0}, {}),
         ("{0};{1};a;0", {"label_maturity_days": 0}, {"time_column": "time", "label_maturity_days": 0.1}),
@@ -116,7 +117,9 @@ def test_change_of_settings_holds_out_no_trained_record(tmp_path, time_column, r
     assert len(holdout) > 60 and not holdout & trained
 
 
-@pytest.mark.parametrize(("old_count", "options"), [(3000, {"decimal_mark": ","}), (100, {})])
+@pytest.mark.parametrize(
+    ("old_count", "options"), [(3000, {"decimal_mark": ","}), (3000, {"timestamp_format": "%d.%m.%Y %Hh%M"}), (100, {})]
+)
 def test_later_records_that_arrive_with_a_change_are_held_out(tmp_path, old_count, options):
     """The first 100 records span less than a day, so their split is random."""
     training, _ = export_and_split(tmp_path, range(old_count))
@@ -124,13 +127,23 @@ def test_later_records_that_arrive_with_a_change_are_held_out(tmp_path, old_coun
     assert len(holdout) == pytest.approx(600, rel=0.1) and not holdout & training
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no comparable time shows that a record is new")
-@pytest.mark.parametrize(
-    ("time_column", "options"), [("time", {"timestamp_format": "%d.%m.%Y %Hh%M"}), ("", {"decimal_mark": ","})]
-)
-def test_records_that_arrive_with_a_change_and_no_comparable_times_are_held_out(tmp_path, time_column, options):
-    export_and_split(tmp_path, range(3000), time_column=time_column)
-    _, holdout = export_and_split(tmp_path, range(6000), time_column=time_column, **options)
+@pytest.mark.parametrize("delay_minutes", [0, 60, -60, 5000, -5000, 10**6])
+def test_other_time_column_keeps_new_records_in_the_holdout_only_if_its_times_are_equal(tmp_path, delay_minutes):
+    def split_rows(row_count, time_column):
+        times = np.datetime64("2018-03-01T00:00:00") + np.arange(row_count) * np.timedelta64(7, "m")
+        columns = {"authorized": times, "settled": times + np.timedelta64(delay_minutes, "m")}
+        path = write_records(tmp_path / "a.parquet", range(row_count), **columns)
+        return split_records(path, tmp_path / "state", time_column=time_column, label_maturity_days=0)
+
+    training, _ = split_rows(3000, "authorized")
+    _, holdout = split_rows(3300, "settled")
+    assert not holdout & training and bool(holdout & set(range(3000, 3300))) == (delay_minutes == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no time shows that a record is new")
+def test_records_that_arrive_with_a_change_and_no_times_are_held_out(tmp_path):
+    export_and_split(tmp_path, range(3000), time_column="")
+    _, holdout = export_and_split(tmp_path, range(6000), time_column="", decimal_mark=",")
     assert holdout & set(range(3000, 6000))
 
 

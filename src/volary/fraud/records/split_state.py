@@ -38,6 +38,8 @@ SPLIT_FILE_NAME = "holdout_split"
 
 _MAX_NEWEST_LAG_DAYS = 7
 """Between the latest record and `Timeline.newest_time`."""
+_MIN_COMPARED_RECORD_COUNT = 100
+"""Fewer reserved records could stay in their window although the times have changed."""
 
 
 class SplitState(msgspec.Struct, frozen=True, kw_only=True):
@@ -160,10 +162,14 @@ def plan_state(
 
     Without `is_trainer_split`, a trainer with an unknown split may train on the same files.
     """
-    state = settings if timeline is None else _plan_times(settings, previous, timeline, is_trainer_split)
+    has_same_times = previous is not None and (
+        _has_same_time_settings(previous, settings) or _reserves_same_records(previous, schema, read_keys)
+    )
+    state = settings
+    if timeline is not None:
+        state = _plan_times(settings, previous, timeline, is_trainer_split, has_same_times)
     if previous is None:
         return state
-    has_same_times = _has_same_times(previous, settings)
     latest_time = previous.latest_time if has_same_times else MISSING_TIME
     state = msgspec.structs.replace(state, trained_fingerprints=previous.trained_fingerprints, latest_time=latest_time)
     if state.window is None:
@@ -202,7 +208,7 @@ def plan_training_window(state: SplitState, timeline: Timeline | None) -> TimeWi
     return TimeWindow(*map(min, state.window, default_window or state.window))
 
 
-def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
+def _has_same_time_settings(previous: SplitState, settings: SplitState) -> bool:
     """Return whether `previous` has times that mean the same under `settings`."""
     old_format, new_format = (
         state.read_options and state.read_options.timestamp_format for state in (previous, settings)
@@ -210,6 +216,22 @@ def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
     return previous.latest_time != MISSING_TIME and (previous.time_column, old_format) == (
         settings.time_column,
         new_format,
+    )
+
+
+def _reserves_same_records(
+    previous: SplitState, schema: FeatureSchema, read_keys: Callable[[], Iterable[RecordKeys]]
+) -> bool:
+    """Return whether the stored window, up to `latest_time`, selects exactly the stored fingerprints.
+
+    It selects half of the newest records, so other time settings have then moved none of those past `latest_time`.
+    """
+    if previous.window is None or len(previous.held_out_fingerprints) < 8 * _MIN_COMPARED_RECORD_COUNT:
+        return False
+    split = previous.create_split(schema)
+    return previous.held_out_fingerprints == encode_fingerprints(
+        keys.fingerprints[split.assign_roles(keys).is_reserved & (keys.times <= previous.latest_time)]
+        for keys in read_keys()
     )
 
 
@@ -250,14 +272,14 @@ def _plan_maturity(
 
 
 def _plan_times(
-    settings: SplitState, previous: SplitState | None, timeline: Timeline, is_trainer_split: bool
+    settings: SplitState, previous: SplitState | None, timeline: Timeline, is_trainer_split: bool, has_same_times: bool
 ) -> SplitState:
     configured_days = settings.configured_maturity_days
     maturity_days, mature_end, is_waived = _plan_maturity(configured_days, previous, timeline, is_trainer_split)
     window = timeline.plan_window(settings.fraction, mature_end)
     window_end = min(mature_end, timeline.newest_time)
     identified_end = MISSING_TIME if previous is None else timeline.newest_time
-    if previous is not None and _has_same_times(previous, settings):
+    if previous is not None and has_same_times:
         identified_end = min(identified_end, previous.latest_time + 1)
         if previous.window and settings.fraction:
             # Migration: in release 0.8.0, dates after the clock could move the window there.
