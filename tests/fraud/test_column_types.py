@@ -213,6 +213,22 @@ def test_number_outside_the_range_of_the_stated_format_is_refused(tmp_path, valu
         read_column(tmp_path, TIMESTAMP, [value], ReadOptions(timestamp_format=timestamp_format))
 
 
+@pytest.mark.parametrize("convert", [int, str])
+@pytest.mark.parametrize(("timestamp_format", "factor"), [("unix_us", 1), ("unix_ns", 1), ("unix_ns", 1000)])
+def test_file_of_unix_times_in_a_much_coarser_unit_is_refused(tmp_path, timestamp_format, factor, convert):
+    values = [None, convert(0), *(convert(factor * (1_700_000_000 + index)) for index in range(200))]
+    with pytest.raises(InputError, match="the time is in January 1970"):
+        read_column(tmp_path, TIMESTAMP, values, ReadOptions(timestamp_format=timestamp_format))
+
+
+@pytest.mark.parametrize(("timestamp_format", "units_per_second"), [("unix_us", 10**6), ("unix_ns", 10**9)])
+@pytest.mark.parametrize("first_second", [25 * 60, 1_700_000_000], ids=["time_of_day", "unix_time"])
+def test_file_in_the_stated_unit_is_read(tmp_path, timestamp_format, units_per_second, first_second):
+    seconds, options = first_second + np.arange(1000), ReadOptions(timestamp_format=timestamp_format)
+    expected = read_column(tmp_path, TIMESTAMP, seconds.astype("datetime64[s]"))
+    np.testing.assert_array_equal(read_column(tmp_path, TIMESTAMP, seconds * units_per_second, options), expected)
+
+
 def test_unix_seconds_among_milliseconds_are_refused(tmp_path):
     with pytest.raises(InputError, match="row 3: the time is in January 1970"):
         read_column(tmp_path, TIMESTAMP, [1803151230_000, 0, 1803151230], ReadOptions(timestamp_format="unix_ms"))

@@ -5,9 +5,10 @@ import pytest
 from tests.fraud.test_column_types import TIMESTAMP
 from tests.fraud.test_range_check import draw_values, is_refused
 from tests.fraud.test_ten_digit_dates import DATE_LIKE_SECOND, write_file
-from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.columns import CellError
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import read_dataset, stream_dataset
+from volary.fraud.input.timestamps import convert_timestamp
 from volary.protocol.errors import InputError
 
 
@@ -30,8 +31,7 @@ def test_record_with_one_field_above_the_header_is_refused(tmp_path):
         list(stream_dataset(path, schema, has_labels=False))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they are also microseconds since midnight")
-def test_unix_seconds_are_refused_as_microseconds(tmp_path):
-    write_file(tmp_path / "a.csv", list(range(1_700_000_000, 1_700_000_200)))
-    with pytest.raises(InputError):
-        read_dataset(tmp_path, TIMESTAMP, ReadOptions(timestamp_format="unix_us"))
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is also microseconds since midnight")
+def test_single_unix_second_is_refused_as_microseconds():
+    with pytest.raises(CellError):
+        convert_timestamp(1_700_000_000, "unix_us")

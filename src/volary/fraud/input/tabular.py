@@ -34,7 +34,7 @@ from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, norma
 from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
 from volary.fraud.input.ten_digit_dates import DigitCounter, DigitCounts, create_ambiguity_error, find_ambiguous_files
-from volary.fraud.input.timestamps import convert_timestamps
+from volary.fraud.input.timestamps import UnitCheck, convert_timestamps
 from volary.fraud.input.total_rows import RowKind, SummaryDetector, has_total_word
 from volary.protocol.errors import InputError
 
@@ -201,6 +201,7 @@ def stream_file(
     known_keys: dict[str, dict[str, int]] = {name: {} for name in schema.categorical_columns}
     time_names = [time_column.name] if time_column else []
     counters = {name: DigitCounter() for name in (*schema.timestamp_columns, *time_names)}
+    unit_checks = {name: UnitCheck(options.timestamp_format) for name in schema.timestamp_columns}
     time_converter = TimeConverter(
         time_column and time_column.date_order,
         options.timestamp_format,
@@ -250,6 +251,8 @@ def stream_file(
         for name, counter in counters.items():
             if options.timestamp_format is None:
                 counter.add_values(batch.columns[name])
+        for name, unit_check in unit_checks.items():
+            unit_check.add_values(batch.columns[name][:-1])  # The last row may be a total.
         numbers = [columns[name] for name in schema.numeric_columns]
         records = SourcedBatch(path, batch.row_numbers, dataset, labels, times, numbers)
         if deferred is not None:  # It was not the file's last row.
@@ -267,6 +270,9 @@ def stream_file(
         digit_counts[name] = counter.counts
         if counter.counts.proves_dates:
             raise create_ambiguity_error(path, name)
+    for name, unit_check in unit_checks.items():
+        if problem := unit_check.find_problem():
+            raise InputError(f"{describe_path(path)}: column {name!r}: {problem}")
     if deferred is not None:
         (last_record, kind), location = deferred, f"{describe_path(path)}: row {deferred[0].row_numbers[0]}"
         if kind == "total":

@@ -30,6 +30,7 @@ _UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
 """2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
 _MAX_UNIX_SECONDS = 253_402_387_200
 """A day after the end of 9999, which databases write for "never" in any time zone."""
+_MIN_UNIT_CHECK_COUNT = 100
 _MAX_SPREADSHEET_DAYS = 2_958_466
 """The end of 9999."""
 _ROUNDED_NUMBER_PATTERN = r"^\s*\d(?:[.,]\d{1,5})?[eE]\+\d\d\s*$"
@@ -116,6 +117,30 @@ def convert_unix_numbers(values: pa.Array, units_per_second: int) -> NDArray[np.
     if is_early.any() and not np.isnan(detect_unix_minutes(numbers[is_early])).any():
         reject_cells(is_early, _COARSER_UNIT)
     return numbers
+
+
+class UnitCheck:
+    """Refuses a column of a file that holds only Unix times of a much coarser unit, such as seconds under `unix_us`.
+
+    Each is also a time of day, so `convert_unix_numbers` accepts it. But all would be within the same 13 minutes.
+    """
+
+    def __init__(self, timestamp_format: str | None) -> None:
+        self._units_per_second = UNIX_FORMATS.get(timestamp_format or "")
+        """None once a value fits the stated unit."""
+        self._value_count = 0
+
+    def add_values(self, values: pa.Array) -> None:
+        """`values` are valid timestamps."""
+        if self._units_per_second is not None and not pa.types.is_temporal(values.type):
+            numbers = (numbers := convert_numbers(values, "."))[numbers > 0]
+            is_first_day = numbers < 60 * MINUTES_PER_DAY * self._units_per_second
+            self._value_count += len(numbers)
+            if not is_first_day.all() or np.isnan(detect_unix_minutes(numbers)).any():
+                self._units_per_second = None
+
+    def find_problem(self) -> str | None:
+        return _COARSER_UNIT if self._units_per_second and self._value_count >= _MIN_UNIT_CHECK_COUNT else None
 
 
 def detect_unix_minutes(numbers: Any) -> Any:
