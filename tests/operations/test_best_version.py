@@ -55,6 +55,17 @@ def test_privacy_policy_starts_only_without_an_alarm(cluster, run_volary, remedy
     assert not cluster.replicas[0].ledger.view.evaluation.get_status().active_alarms
 
 
+@pytest.mark.parametrize("remedy", ["rollback admin.toml --best", "reset-evaluation admin.toml"])
+def test_usual_remedies_end_an_alarm_from_before_a_privacy_policy(cluster, run_volary, remedy):
+    for auprc in (0.63, 0.29, 0.29, 0.29):
+        cluster.call(evaluate_next_version(cluster, auprc))
+    policy = PrivacyPolicy(start_time=datetime.now(UTC))
+    cluster.call(change_roster(cluster, lambda roster: replace(roster, privacy=policy)))
+    assert "Wrote version 1 " in run_volary("export observer.toml best.safetensors --best")
+    run_volary(remedy)
+    assert not cluster.call(cluster.replicas[0].ledger.refresh()).evaluation.get_status().active_alarms
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command checks the alarms, not the store")
 def test_no_alarm_is_active_under_a_privacy_policy(cluster):
     for auprc in (0.63, 0.29, 0.29, 0.29):

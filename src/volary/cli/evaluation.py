@@ -50,10 +50,14 @@ def describe_quality(status: Status) -> dict[str, str]:
 
 
 async def fetch_best_version(client: StoreClient) -> int:
-    """A quorum confirms the version. One replica's status only explains why there is none."""
-    if (version := (await client.get_state()).best_version) is None:
+    """A quorum confirms the version. One replica's status only explains why there is none.
+
+    Under a privacy policy no report ends an alarm, and every later version has its harm, so the best one still holds.
+    """
+    state = await client.get_state()
+    if (version := state.best_version) is None:
         raise VolaryError(f"no best version: {_explain_absence(await client.get_status())}")
-    if (await client.get_roster())[0].privacy:
+    if (await client.get_roster())[0].privacy and not state.evaluation.active_alarms:
         raise VolaryError(
             f"no best version: trainers evaluate nothing under the roster's privacy policy, and version {version} was"
             " the best before it; name a version instead"
