@@ -164,11 +164,3 @@ def test_changed_keys_are_reported(tmp_path, capsys, setting, is_reported):
     (schema_path := tmp_path / "schema.toml").write_text(f'categorical_columns = ["a"]\n{setting}')
     _load_warm_start(None, export_path, schema_path, None, [])
     assert ("changes the keys" in capsys.readouterr().out) == is_reported
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot compute its predecessor's fingerprints")
-def test_successor_without_a_copy_of_the_split_holds_out_no_trained_record(data_path):
-    model = create_model(create_schema("amount", "country merchant", category_format=3))
-    training, _ = split_records(data_path, model)
-    _, holdout = split_records(data_path, change_schema(model, create_schema("amount", "merchant", category_format=3)))
-    assert not holdout & training

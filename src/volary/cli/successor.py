@@ -27,12 +27,12 @@ from volary.cli.read_options import (
 )
 from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.client.download import fetch_genesis
-from volary.client.lineage import UNKNOWN_RULE_VERSION, fetch_first_rule_version, is_version_in_chain
+from volary.client.lineage import RESPLIT_MARKER, UNKNOWN_RULE_VERSION, fetch_first_rule_version, is_version_in_chain
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
 from volary.fraud.input.schema import FeatureSchema, normalize_column_name
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
-from volary.fraud.model.network import encode_specification
+from volary.fraud.model.network import decode_specification, encode_specification
 from volary.fraud.model.warm_start import change_schema, find_holdout_columns, is_untrained_reference_model
 from volary.operations.admin_log import open_admin_log
 from volary.operations.lost_rosters import check_no_change_is_lost
@@ -74,7 +74,13 @@ def create_successor_model(
     )
     if roster.privacy and schema is not None:
         _check_record_dates(export, schema)
-    plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version)
+    has_other_split = RESPLIT_MARKER in chain_id
+    if schema is not None and exported_version is not None and exported_version[0] > 0:
+        old_schema = load_model(export)[0].specification.schema
+        has_other_split |= bool(
+            _describe_new_holdout(old_schema, decode_specification(initial_model.application).schema)
+        )
+    plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version, has_other_split)
     with report_system_errors():
         paths = create_successor(plan, admin.credentials, roster, chain_id, initial_model)
     typer.echo(f"Created model {name}. Each bank copies {plan.output_directory}/BANK/* to the directory of its keys.")
@@ -115,17 +121,19 @@ def _check_record_dates(export: Path, schema_path: Path) -> None:
         )
 
 
-def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:
+def _describe_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> str | None:
+    """Return None if every record keeps its fingerprint."""
     if find_holdout_columns(old_schema, schema) != (schema.holdout_columns or schema.feature_columns):
-        typer.echo(
-            "The successor holds out other records than its predecessor, most of which were trained on. Copy the file"
-            " holdout_split to each trainer's new state directory, or evaluation and calibration are optimistic."
+        return (
+            "The successor holds out other records than its predecessor. The present ones count as trained, so"
+            " evaluation starts once new records have final labels."
         )
-    elif schema.categorical_columns and _get_key_settings(old_schema) != _get_key_settings(schema):
-        typer.echo(
+    if schema.categorical_columns and _get_key_settings(old_schema) != _get_key_settings(schema):
+        return (
             "`category_format` or `boolean_letters` changes the keys of some spellings. Those categories are learned"
-            " again, and trained records with them may be held out, unless each trainer copies its holdout_split."
+            " again. A trainer without its predecessor's holdout_split counts all present records as trained."
         )
+    return None
 
 
 def _get_key_settings(schema: FeatureSchema) -> tuple[int, bool | None]:
@@ -150,7 +158,8 @@ def _load_warm_start(
             raise InputError(
                 f"--sample needs a model of format 4, and {export} has format {successor.specification.format_version}"
             )
-        _report_new_holdout(predecessor.specification.schema, successor.specification.schema)
+        if message := _describe_new_holdout(predecessor.specification.schema, successor.specification.schema):
+            typer.echo(message)
         return InitialModel(successor.tensors, encode_specification(successor.specification))
     exported = load_initial_model(export)
     if model is None:

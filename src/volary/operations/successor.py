@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from volary.client.lineage import append_rule_version
+from volary.client.lineage import RESPLIT_MARKER, append_rule_version
 from volary.configuration import Credentials
 from volary.files import create_directory, lock_directories, sync_directory
 from volary.identity.certificates import compute_fingerprint, parse_member_id
@@ -46,6 +46,8 @@ class SuccessorPlan:
     """Receives one directory per bank, whose content belongs beside that bank's keys."""
     first_rule_version: int | None = None
     """The predecessor's result of `fetch_first_rule_version`."""
+    has_other_split: bool = False
+    """Whether a trainer without its predecessor's split would hold out records that version 0 has trained on."""
 
 
 def create_successor(
@@ -62,7 +64,8 @@ def create_successor(
             "two models would spend each record's privacy budget twice: first end the current model's training with"
             " `volary consortium require-privacy ADMIN.toml --close`"
         )
-    chain_id = append_rule_version(f"{plan.name}.{secrets.token_hex(16)}", plan.first_rule_version)
+    marker = RESPLIT_MARKER if plan.has_other_split else ""
+    chain_id = append_rule_version(f"{plan.name}.{secrets.token_hex(16)}{marker}", plan.first_rule_version)
     admin_directory = admin.authority_certificate.parent
     genesis_directory = admin_directory / get_genesis_name(chain_id)
     pending_directory = admin_directory / f"pending-{genesis_directory.name}"

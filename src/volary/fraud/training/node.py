@@ -141,7 +141,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):
         if is_warm_start:
-            inherit_split(config.state_directory, trainer.member_id)
+            inherit_split(config, trainer.member_id)
         data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
         records = data.load()
     optimizer = LocalOptimizer(model, records.training, np.random.default_rng(), config.optimizer)
