@@ -8,6 +8,7 @@ import copy
 import math
 import os
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
@@ -20,6 +21,8 @@ from torch.optim.swa_utils import AveragedModel
 from volary.codec.layout import FloatArray
 from volary.evaluation.blending import Blend, check_class_counts, fit_blend
 from volary.evaluation.holdout import BATCH_ROW_COUNT, convert_to_scores
+from volary.evaluation.population import compute_sampling_weights
+from volary.evaluation.ranking import Weight
 from volary.files import write_output_file
 from volary.fraud.adaptation.adaptation import select_fine_tuned
 from volary.fraud.adaptation.boosting import train_trees
@@ -86,6 +89,8 @@ class _Sample(NamedTuple):
     features: tuple[torch.Tensor, ...]
     dataset: Dataset
     """The same rows, for the trees."""
+    rows: NDArray[np.intp]
+    """Their indices in the caller's records."""
 
 
 def adapt_model(
@@ -128,8 +133,15 @@ def adapt_model(
 
     run_stage = _start_fine_tuning(shared, trained, score, learning_rate, rng)
     fine_tuned, trees = select_fine_tuned(shared, run_stage, score_validation, records), train_trees(records, rng)
-    scores = [score_validation(shared), score_validation(fine_tuned), records.score_validation(trees.compute_scores)]
-    blend = fit_blend(scores, records.validation.labels, weight)
+
+    def score_components(sample: _Sample) -> list[FloatArray]:
+        module_scores = [_compute_scores(network, sample.features, score) for network in (shared, fine_tuned)]
+        return [*module_scores, trees.compute_scores(sample.dataset)]
+
+    measured, weights = _stratify_records(*validation, held_out, score_components, rng)
+    measured_records = replace(records, validation=measured.dataset, legitimate_weight=weight * weights)
+    scores = score_components(measured)
+    blend = fit_blend(scores, measured.dataset.labels, measured_records.legitimate_weight)
     check_label_alignment(records, score_rows)
     groups = {
         "shared": version,
@@ -143,7 +155,7 @@ def adapt_model(
     metadata = derive_adapted_metadata(Path(model_path), file.metadata)
     metadata[ADAPTATION_KEY] = msgspec.json.encode(AdaptationMetadata(blend=blend)).decode()
     write_output_file(Path(output_path), encode_adapted_file(tensors, metadata))
-    auprcs = map(records.measure_auprc, [*scores, blend.compute_scores(scores)])
+    auprcs = map(measured_records.measure_auprc, [*scores, blend.compute_scores(scores)])
     return dict(zip((*COMPONENT_NAMES, "adapted"), auprcs, strict=True))
 
 
@@ -204,9 +216,35 @@ def _sample_records(
         for rows, max_count in zip(classes, max_counts, strict=True)
     ]
     legitimate_factor, fraud_factor = (len(rows) / len(sample) for rows, sample in zip(classes, samples, strict=True))
-    rows = np.sort(np.concatenate(samples))
-    sampled = tuple(part.detach()[torch.from_numpy(rows)] for part in parts)
-    return _Sample(sampled, _encode_records(sampled, label_array[rows] == 1, legitimate_factor / fraud_factor))
+    return _select_rows(features, label_array == 1, np.sort(np.concatenate(samples)), legitimate_factor / fraud_factor)
+
+
+def _select_rows(features: Features, is_fraud: NDArray[np.bool_], rows: NDArray[np.intp], weight: float = 1) -> _Sample:
+    selected = tuple(part.detach()[torch.from_numpy(rows)] for part in list_tensors(features))
+    return _Sample(selected, _encode_records(selected, is_fraud[rows], weight), rows)
+
+
+def _stratify_records(
+    features: Features,
+    labels: Any,
+    uniform: _Sample,
+    score_components: Callable[[_Sample], list[FloatArray]],
+    rng: np.random.Generator,
+) -> tuple[_Sample, Weight]:
+    """Resample the legitimate records as `BankRecords.stratify_validation` does. Weights are relative to `uniform`."""
+    is_fraud, is_sampled_fraud = convert_to_array(labels).ravel() == 1, uniform.dataset.labels
+    rows = np.flatnonzero(~is_fraud)
+    if (max_weight := len(rows) / np.count_nonzero(~is_sampled_fraud)) == 1:
+        return uniform, 1.0
+    sorted_scores = [np.sort(scores[~is_sampled_fraud]) for scores in score_components(uniform)]
+    weights = np.full(len(rows), max_weight)
+    for start in range(0, len(rows), len(uniform.rows)):
+        chunk = slice(start, start + len(uniform.rows))
+        for pair in zip(score_components(_select_rows(features, is_fraud, rows[chunk])), sorted_scores, strict=True):
+            weights[chunk] = np.fmin(weights[chunk], compute_sampling_weights(*pair, max_weight))
+    is_kept, fraud_rows = rng.random(len(rows)) * weights < 1, uniform.rows[is_sampled_fraud]
+    sample = _select_rows(features, is_fraud, np.concatenate([fraud_rows, rows[is_kept]]))
+    return sample, np.concatenate([np.ones(len(fraud_rows)), weights[is_kept] / max_weight])
 
 
 def _check_samples(training: Dataset, validation: Dataset) -> None:

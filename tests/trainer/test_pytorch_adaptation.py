@@ -73,6 +73,13 @@ def adapted_path(shared_module):
     return path
 
 
+def test_figure_of_a_validation_set_above_the_limit_is_that_of_all_its_records(tmp_path, shared_module, monkeypatch):
+    monkeypatch.setattr("volary.torch_adaptation.MAX_VALIDATION_COUNTS", (1000, 20_000))
+    records = BANK_RECORDS | {"validation": generate_records(2, [COMMON], 200_000, 0.001)}
+    auprcs = adapt_model(shared_module, shared_module.path, tmp_path / "adapted", **records)
+    assert auprcs["shared"] == pytest.approx(measure_auprc(shared_module, records["validation"]), abs=0.02)
+
+
 def test_private_tensors_train_and_stay_at_the_bank(tmp_path, shared_module):
     tensors = safetensors.numpy.load_file(shared_module.path)
     assert tensors and all(name.startswith("layers.") for name in tensors)
