@@ -137,4 +137,5 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Interleaving test: the store's own code on a seeded event loop](interleaving-test.md)
 - [The test bed on separate machines](separate-machines.md)
 - [Independent check of the promises](promise-check.md)
+- [Where the manual of 0.8.0 promised less than the requirements](promise-review.md)
 - [Review of changed tests](test-review.md)
