@@ -14,7 +14,7 @@ Narrowing the promise was not one. The five promises now have their original wor
 | One replica that lies in the ledger | It can no longer readmit a member, change pins or roll back. Buffers, withdrawn numbers and stopping the store are open |
 | Numbers that name two models after a majority's revert | Open |
 | A reverted trainer reads a lower version | Fixed if its clock is behind, and otherwise open |
-| A trainer states its own base and age | A limit of the design. Under rule version 9 neither gains it weight |
+| A trainer states its own base and age | A limit of the design. A lie gains at most a fresh update's weight |
 | Promise 4 is broken within f | Attackers in turn are bounded. The rest is open, with its sizes in the README |
 | Banks that are added one by one exceed f | [Open](participation.md) |
 | Promise 5 needs recent versions and a loop that calls the SDK | Open, as broken cases instead of conditions |
