@@ -10,14 +10,17 @@ from tests.support.cluster import Cluster
 from tests.support.trainers import revoke_member, sign_as_admin
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.roster import Signature
+from volary.protocol.update import UpdateStatement, compute_update_id, encode_envelope
 from volary.store.api import push_quota
 from volary.store.blobs.directory import Blob
 from volary.store.config import RetentionConfig
+from volary.store.retention.collection import MAX_CANDIDATE_COUNT
 from volary.store.segments.encoding import (
     BLOCK_VERSION_COUNT,
     MAX_RECORD_BYTES,
@@ -80,6 +83,22 @@ async def test_exhausted_quota_stops_no_commit_and_no_revocation(tmp_path, monke
             encode_object(cluster.replicas[0].signer.sign(cluster.consortium.roster)),
         ):
             assert not await is_push_accepted(cluster, BlobKind.CHAIN, data)
+
+
+@pytest.mark.parametrize("base_version", [0, 2**40])
+async def test_only_the_newest_updates_with_one_sequence_number_are_kept(tmp_path, base_version):
+    async with Cluster(tmp_path) as cluster:
+        replica, trainer, update_ids = cluster.replicas[0], cluster.trainer_ids[0], []
+        header, payload = cluster.create_update(trainer, 1, base_version)
+        for index in range(MAX_CANDIDATE_COUNT + 4):
+            update_ids.append(compute_update_id(variant := replace(header, nonce=f"{index:032x}")))
+            signed = Signer(cluster.consortium.credentials[trainer]).sign(UpdateStatement(update_ids[-1]))
+            envelope = encode_envelope(variant, payload, Signature(signed.certificate, signed.signature))
+            replica.blobs.verify_peer_blob(blob := Blob(BlobKind.UPDATE, update_ids[-1], memoryview(envelope)))
+            await replica.blobs.store_locally(blob)
+        for _ in range(2):
+            await replica.collector.collect_payloads()
+        assert await replica.blobs.list_local_names(BlobKind.UPDATE) == set(update_ids[4:])
 
 
 @pytest.mark.parametrize("fault", ["large content", "large record", "many records", "trailing bytes"])

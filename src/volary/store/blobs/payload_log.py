@@ -45,7 +45,7 @@ def _verify_envelope(update_id: str, envelope: Buffer) -> None:
     verify_blob(BlobKind.UPDATE, update_id, envelope)
 
 
-class Location(msgspec.Struct, frozen=True, array_like=True):
+class Location(msgspec.Struct, frozen=True, order=True, array_like=True):
     segment: int
     offset: int
     size: int

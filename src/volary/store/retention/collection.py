@@ -2,23 +2,28 @@
 
 Invariant: a payload is deleted only after its outcome is committed and past retention, or once no submit that wrote
 this copy can enter the inbox, even through a transaction that timed out and lands late. A later roster may admit the
-update again; that submit writes a new copy, which is kept.
+update again; that submit writes a new copy, which is kept. The exception is a trainer that has signed more than
+MAX_CANDIDATE_COUNT updates with its next sequence number, none of them acknowledged: only the newest are kept.
 
 Retention ends early for the oldest versions while full disks stop commits, since the head would never expire them.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason
 from volary.protocol.update import decode_envelope
-from volary.store.blobs.payload_log import get_record_size
+from volary.store.blobs.payload_log import Location, get_record_size
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
+
+MAX_CANDIDATE_COUNT = 16
+"""Per trainer. A replica can push any number of updates that a colluding trainer has signed."""
 
 _FINAL_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
 """They hold for as long as the roster does."""
@@ -65,6 +70,8 @@ class PayloadCollector:
         # Most unreferenced payloads are submits in progress: only those seen twice are worth reading.
         suspect_ids, self._unreferenced_ids = unreferenced_ids & self._unreferenced_ids, unreferenced_ids
         dead_records = {name: locations[name] for name in suspect_ids if await self._is_dead(name)}
+        live_records = {name: locations[name] for name in suspect_ids - dead_records.keys()}
+        dead_records |= await self._select_excess_records(live_records)
         await asyncio.to_thread(payloads.delete_records, dead_records)
         if self._is_store_full() and self._blobs.directory.is_full():
             await asyncio.to_thread(self._evict_oldest_versions)
@@ -88,6 +95,15 @@ class PayloadCollector:
                 logger.warning("the disks are full; deleting retained updates", extra={"last_version": version})
                 self.last_evicted_version = max(self.last_evicted_version, version)
                 directory.payloads.delete_records(records)
+
+    async def _select_excess_records(self, locations: Mapping[str, Location]) -> dict[str, Location]:
+        candidate_ids = defaultdict[str, list[str]](list)
+        for update_id in sorted(locations, key=locations.__getitem__) if len(locations) > MAX_CANDIDATE_COUNT else ():
+            if (envelope := await self._blobs.read_locally(BlobKind.UPDATE, update_id)) is not None:
+                header, view = decode_envelope(envelope)[0], self._ledger.view
+                if header.sequence == view.get_last_sequence(header.trainer) + 1 and not view.control.is_halted:
+                    candidate_ids[header.trainer].append(update_id)
+        return {name: locations[name] for names in candidate_ids.values() for name in names[:-MAX_CANDIDATE_COUNT]}
 
     async def _is_dead(self, update_id: str) -> bool:
         envelope = await self._blobs.read_locally(BlobKind.UPDATE, update_id)
