@@ -1,5 +1,8 @@
 """What an admin signs to change the pins or to roll back."""
 
+import functools
+from collections.abc import Sequence
+
 import msgspec
 from msgspec.structs import replace
 
@@ -12,7 +15,7 @@ _MAX_UNPINNED_VERSION_COUNT = 256
 
 
 class PinList(msgspec.Struct, frozen=True, tag=True):
-    """It replaces any list of its epoch that has a lower `number`. No admin has signed the one with number 0.
+    """It succeeds any list of its epoch that has a lower `number`. No admin has signed the one with number 0.
 
     A command that has failed has also signed one, so several lists can have the same number.
     """
@@ -42,6 +45,25 @@ class PinList(msgspec.Struct, frozen=True, tag=True):
         if counts != other.unpin_counts:
             counts = tuple(dict(sorted((*counts, *other.unpin_counts))).items())
         return replace(self, pins=tuple(sorted(pins)), unpin_counts=counts)
+
+    def keep_pins(self, earlier: "PinList") -> "PinList":
+        """Return this list with those pins of `earlier` that it provably lacks without an unpin.
+
+        Each successor drops at most one entry of `unpin_counts`, and a version's count starts again after that.
+        """
+        if self.number - earlier.number >= _MAX_UNPINNED_VERSION_COUNT:
+            return self
+        counts = dict(self.unpin_counts)
+        earlier_counts = dict(earlier.unpin_counts) if len(counts) < _MAX_UNPINNED_VERSION_COUNT else {}
+        kept_pins = {pin for pin in earlier.pins if counts.get(pin, 0) <= earlier_counts.get(pin, 0)}
+        return replace(self, pins=tuple(sorted({*self.pins, *kept_pins})))
+
+
+def merge_pin_lists(pin_lists: Sequence[PinList]) -> PinList:
+    """Return the list with the highest number, with the changes of all that have it and the pins of the others."""
+    number = max(item.number for item in pin_lists)
+    merged = functools.reduce(PinList.merge_changes, [item for item in pin_lists if item.number == number])
+    return functools.reduce(PinList.keep_pins, [item for item in pin_lists if item.number < number], merged)
 
 
 class RollbackApproval(msgspec.Struct, frozen=True, tag=True):

@@ -1,12 +1,13 @@
 """Decides which of the ledger's pins and rollbacks this replica uses. Any replica can write to the ledger.
 
-Invariant: once the ledger has SIGNING_RULE_VERSION, the pins change only to an admin's list with a higher number, or
-by a merge with one of the same number. Each new rollback has an admin's unused approval, and is removed only if the
-chain refutes it. The admin is listed in a roster that this replica has not seen superseded. That holds across a
-restart. A replica without a saved state starts from the ledger's, whose uncommitted rollback can still be withdrawn.
+Invariant: once the ledger has SIGNING_RULE_VERSION, the pins change only by a merge with an admin's list whose number
+is not lower. Each new rollback has an admin's unused approval, and is removed only if the chain refutes it. The admin
+is listed in a roster that this replica has not seen superseded. That holds across a restart. A replica without a saved
+state starts from the ledger's, whose uncommitted rollback can still be withdrawn.
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 from collections.abc import Awaitable, Callable, Mapping
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.roster_descent import TrustedRoster
 from volary.identity.signatures import SignatureError, Verifier
-from volary.protocol.admin_changes import PinList, RollbackApproval
+from volary.protocol.admin_changes import PinList, RollbackApproval, merge_pin_lists
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import Hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
@@ -30,6 +31,7 @@ from volary.store.ledger.view import (
     PIN_LIST_KEY,
     PINS_KEY,
     ROLLBACK_PREFIX,
+    ROSTER_KEY,
     UNPINS_KEY,
     Control,
     LedgerView,
@@ -40,6 +42,8 @@ from volary.store.metadata.interface import ReadResult
 SIGNING_RULE_VERSION = 9
 """A seal has it only once every replica runs a release that writes the admins' signatures."""
 
+_MAX_MERGED_LIST_COUNT = 64
+
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
@@ -49,8 +53,11 @@ class AdminProof(msgspec.Struct, frozen=True):
     signed: Signed
     roster_hash: Hash
     """The ledger's roster at the time of the write."""
-    merged_lists: Annotated[tuple[Signed, ...], msgspec.Meta(max_length=64)] = ()
-    """Other pin lists with the number of `signed`."""
+    merged_lists: Annotated[tuple[Signed, ...], msgspec.Meta(max_length=_MAX_MERGED_LIST_COUNT)] = ()
+    """Other pin lists, for `merge_pin_lists`."""
+
+    def list_signed(self) -> tuple[Signed, ...]:
+        return self.signed, *self.merged_lists
 
 
 class VerifiedChanges(msgspec.Struct, frozen=True):
@@ -90,6 +97,7 @@ class AdminVerifier:
         self._path = path
         self._verifier = verifier
         self._read_roster = read_roster
+        self._roster_hash = ""
         data = read_checksummed_file(path)
         self.verified = self._saved = decode_object(data, VerifiedChanges) if data else VerifiedChanges(PinList(epoch))
         self.invalid_pin_keys: set[str] = set()
@@ -100,6 +108,8 @@ class AdminVerifier:
     async def filter_changes(self, changes: ReadResult, head_version: int) -> ReadResult:
         """Return `changes` with the verified pins and rollbacks. `head_version` is the view's before them."""
         values = {entry.key: entry.value for entry in changes.entries}
+        if ROSTER_KEY in values:
+            self._roster_hash = decode_object(values[ROSTER_KEY], str)
         if values.keys().isdisjoint((PINS_KEY, UNPINS_KEY, PIN_LIST_KEY, CONTROL_KEY)):
             return changes
         values |= await self._filter_pins(values)
@@ -208,28 +218,39 @@ class AdminVerifier:
         return expected
 
     async def _accept_pin_list(self, data: bytes) -> None:
-        """Of several lists with one number, any may be the confirmed one, so the changes of all take effect."""
-        proof = decode_object(data, AdminProof)
-        pin_list, _ = await self._verify_proof(proof, PinList)
-        for signed in proof.merged_lists:
-            other, _ = await self._verify_proof(AdminProof(signed, proof.roster_hash), PinList)
-            if (other.epoch, other.number) != (pin_list.epoch, pin_list.number):
-                raise IntegrityError(f"it merges list {other.number} into list {pin_list.number}")
-            pin_list = pin_list.merge_changes(other)
-        current, min_number = self.verified.pin_list, max(1, self.verified.pin_list.number)
-        if pin_list.epoch != current.epoch or pin_list.number < min_number:
-            raise IntegrityError(
-                f"it has number {pin_list.number} in epoch {pin_list.epoch}, expected at least "
-                f"{min_number} in epoch {current.epoch}"
-            )
-        if pin_list.number == current.number and (merged := current.merge_changes(pin_list)) != pin_list:
-            if merged == current:
+        proof, current = decode_object(data, AdminProof), self.verified.pin_list
+        pin_lists = [await self._verify_pin_list(signed, proof.roster_hash) for signed in proof.list_signed()]
+        if (pin_list := merge_pin_lists(pin_lists)).number < (min_number := max(1, current.number)):
+            raise IntegrityError(f"it has number {pin_list.number}, expected at least {min_number}")
+        if self.verified.pin_proof and (merged := merge_pin_lists([pin_list, current])) != pin_list:
+            if merged != current and (merged_proof := await self._prove_merge(merged, proof)):
+                pin_list, data = merged, encode_object(merged_proof)
+            elif pin_list.number == current.number:
                 return
-            own_proof = decode_object(self.verified.pin_proof, AdminProof)
-            lists = (*proof.merged_lists, own_proof.signed, *own_proof.merged_lists)
-            lists = tuple({signed.body: signed for signed in lists}.values())
-            pin_list, data = merged, encode_object(replace(proof, merged_lists=lists))
         self.verified = replace(self.verified, pin_list=pin_list, pin_proof=data)
+
+    async def _verify_pin_list(self, signed: Signed, roster_hash: str) -> PinList:
+        pin_list, _ = await self._verify_proof(AdminProof(signed, roster_hash), PinList)
+        if pin_list.epoch != self.verified.pin_list.epoch:
+            raise IntegrityError(f"it has epoch {pin_list.epoch}, expected {self.verified.pin_list.epoch}")
+        return pin_list
+
+    async def _prove_merge(self, merged: PinList, proof: AdminProof) -> AdminProof | None:
+        """Combine `proof` with the verified one, which has changes that were hidden from its admin.
+
+        Return None unless the other replicas would derive `merged` from it: they accept only current admins.
+        """
+        signed_lists: list[Signed] = []
+        pin_lists: list[PinList] = []
+        for signed in (*proof.list_signed(), *decode_object(self.verified.pin_proof, AdminProof).list_signed()):
+            with contextlib.suppress(IntegrityError):
+                pin_list = await self._verify_pin_list(signed, self._roster_hash)
+                if not pin_lists or merge_pin_lists([*pin_lists, pin_list]) != merge_pin_lists(pin_lists):
+                    signed_lists.append(signed)
+                    pin_lists.append(pin_list)
+        if not 0 < len(pin_lists) <= 1 + _MAX_MERGED_LIST_COUNT or merge_pin_lists(pin_lists) != merged:
+            return None
+        return AdminProof(signed_lists[0], self._roster_hash, tuple(signed_lists[1:]))
 
     async def _filter_control(self, values: Mapping[str, bytes], head_version: int) -> bytes:
         control = decode_object(values[CONTROL_KEY], Control)
