@@ -126,9 +126,27 @@ def test_update_in_two_versions_is_found(store, client):
     assert find_codes(store, client) == {"duplicate_outcome"}
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no hash ties the listed outcomes to a record")
+def test_update_in_two_versions_is_found_without_reading_records(store, client):
+    header, _ = store.create_update(store.trainer_ids[0])
+    client.alter_update(update_id=compute_update_id(header))
+    if not find_codes(store, client, can_read_records=False):
+        pytest.fail("the audit takes the outcomes as they are listed")
+
+
 def test_buffer_below_k_is_found(store, client):
     client.record = replace(client.record, merged=client.record.merged[1:])
     assert find_codes(store, client) == {"buffer_too_small"}
+
+
+@pytest.mark.parametrize(("rule_version", "expected"), [(8, set()), (9, {"buffer_too_small"})])
+def test_destroyed_payload_counts_towards_k_only_before_rule_version_9(store, client, rule_version, expected):
+    first, *others = client.record.merged
+    rejected = RejectedUpdate(first.update_id, first.trainer, first.base_version, "payload_unavailable")
+    client.record = replace(client.record, merged=tuple(others), rejected=(rejected,))
+    seal = replace(client.manifest.seal, rule_version=rule_version, unavailable_ids=(first.update_id,))
+    client.manifest = replace(client.manifest, seal=seal)
+    assert find_codes(store, client) == expected
 
 
 def test_roster_that_no_admin_signed_is_found(store, client):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -15,11 +16,12 @@ from volary.client.store_client import StoreClient
 from volary.identity.signatures import Signer
 from volary.operations.audit import AuditScope, audit_store
 from volary.operations.audit_position import load_position, save_position
-from volary.operations.chain_checker import Finding, FindingCode
+from volary.operations.chain_checker import ChainChecker, Finding, FindingCode
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Acknowledgement
+from volary.protocol.messages import Acknowledgement, RollbackRequest
+from volary.store.commit.rollbacks import Rollbacks
 from volary.trainer.state import ACKNOWLEDGEMENTS_FILE_NAME, StateDirectory
 
 pytestmark = pytest.mark.integration
@@ -89,6 +91,37 @@ async def test_earlier_finding_is_reported_again(store):
         await store.commit_versions(2)
         report = await run_audit(store)
         assert (report.findings, report.verdict) == ([finding], "failed")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a position holds no update IDs")
+async def test_second_outcome_of_an_update_before_the_position_is_found(store, monkeypatch):
+    await run_audit(store)
+    [first_id] = (await (await store.connect(AGGREGATOR_ID)).get_version_updates(1)).merged_ids
+    check_version = ChainChecker.check_version
+
+    def check_forged_version(checker, encoded, record, *arguments):
+        if decode_object(encoded, Manifest).version == 11:
+            record = replace(record, merged=(replace(record.merged[0], update_id=first_id),))
+        return check_version(checker, encoded, record, *arguments)
+
+    monkeypatch.setattr(ChainChecker, "check_version", check_forged_version)
+    routine, full = await run_audit(store), await run_audit(store, is_full=True)
+    assert [finding.code for finding in full.findings] == ["duplicate_outcome"]
+    if not routine.findings:
+        pytest.fail("only the full audit finds it")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the chain does not hold a rollback's approval")
+async def test_rollback_without_an_approval_is_found(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.ledger.admin_verifier.SIGNING_RULE_VERSION", 1000)
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(2)
+        client, replica = await cluster.connect(AGGREGATOR_ID), cluster.replicas[0]
+        rollbacks = Rollbacks(replica.ledger, replica.chain, replica.archive, AsyncMock(), replica.list_replica_health)
+        assert await rollbacks.seal_rollback(RollbackRequest(1, 2), cluster.admin_id) == 3
+        assert (await client.poll_head(2, 60)).manifest.rollback
+        if not (await audit_store(client, AuditScope())).findings:
+            pytest.fail("the audit accepts a rollback that no admin has signed")
 
 
 async def test_replaced_history_is_a_finding_until_a_full_audit(store):

@@ -2,26 +2,30 @@
 
 import asyncio
 import itertools
+import random
 from unittest.mock import AsyncMock
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
-from tests.support.trainers import change_roster, roll_back, sign_as_admin
+from tests.support.trainers import change_roster, download_model, revoke_member, roll_back, sign_as_admin
 from volary.client.transport import Request
+from volary.codec.snapshot import describe_snapshot
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_member
 from volary.identity.roster import add_members, revoke_members
 from volary.identity.signatures import Signer
-from volary.protocol.admin_changes import MAX_ROLLBACK_DELAY, PinList, RollbackApproval
+from volary.protocol.admin_changes import MAX_ROLLBACK_DELAY, PinList, RollbackApproval, merge_pin_lists
 from volary.protocol.chain import Rollback
 from volary.protocol.encoding import encode_object
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.messages import RollbackRequest, UpdateState
 from volary.protocol.roster import Role
 from volary.store.commit import scheduler
+from volary.store.commit.rollbacks import Rollbacks
 from volary.store.ledger import admin_verifier
 from volary.store.ledger.admin_verifier import AdminProof, encode_pin_values
 from volary.store.ledger.transactions import Ledger
@@ -200,6 +204,66 @@ async def test_list_of_a_failed_command_does_not_replace_the_confirmed_one(tmp_p
         await wait_until(lambda: all(replica.ledger.pin_list == expected for replica in cluster.replicas.values()))
         await admin.pin_version(3)
         assert (await admin.get_state()).pins == (1, 2, 3)
+
+
+def test_earlier_pin_list_restores_no_pin_that_a_successor_has_removed():
+    rng, pin_lists = random.Random(0), [PinList(0)]
+    for _ in range(1500):
+        pins = pin_lists[-1].pins
+        version = rng.choice(pins) if len(pins) > 3 else rng.randrange(1, 400)
+        pin_lists.append(pin_lists[-1].create_successor(version, version not in pins))
+    assert len(pin_lists[-1].unpin_counts) == 256
+    for earlier, later in itertools.combinations(pin_lists[::5], 2):
+        assert merge_pin_lists([earlier, later]) == later
+
+
+async def test_pin_that_was_hidden_from_later_lists_is_kept(tmp_path):
+    """Replica 0 lies, and replica 2 is as if it had been stopped during the first pin."""
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions(3)
+        await (await cluster.connect(cluster.admin_id, 1)).pin_version(1)
+        await asyncio.gather(*(replica.ledger.refresh() for replica in cluster.replicas.values()))
+        await cluster.stop_replica(1)
+        for verifier in (cluster.replicas[index].ledger._admin_verifier for index in (0, 2)):
+            verifier.verified = replace(verifier.verified, pin_list=PinList(0), pin_proof=b"")
+        await write_values(cluster.replicas[0], encode_pin_values(PinList(0), b""))
+        admin = await cluster.connect(cluster.admin_id, 2)
+        for version in (2, 3):
+            await admin.pin_version(version)
+        await revoke_member(cluster, "operator/observer")  # The proof in the ledger now names an earlier roster.
+        assert (await admin.get_state()).pins == (2, 3)
+        await cluster.start_replicas(1)
+        await wait_until(lambda: all(replica.ledger.view.pins == (1, 2, 3) for replica in cluster.replicas.values()))
+        await admin.unpin_version(1)
+        for replica in cluster.replicas.values():
+            assert (await replica.ledger.refresh()).pins == (2, 3)
+
+
+async def test_list_of_a_failed_command_does_not_replace_that_of_an_admin_who_was_revoked_since(cluster):
+    directory = cluster.consortium.directory
+    credentials, member = provision_member(directory, load_authority(directory), MemberSpec("former/admin", Role.ADMIN))
+    await change_roster(cluster, lambda roster: add_members(roster, {"former/admin": member}))
+    replica, failed = cluster.replicas[0], PinList(0, 1, (2,))
+    assert await replica.ledger.change_pin(1, True, Signer(credentials).sign(PinList(0, 1, (1,))))
+    await revoke_member(cluster, "former/admin")
+    await write_values(replica, encode_pin_values(failed, create_proof(cluster, sign_as_admin(cluster, failed))))
+    assert (await replica.ledger.refresh()).pins == (1,)
+
+
+async def test_false_model_hash_of_an_approved_rollback_is_not_committed(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions(2)
+        expected, describe_rollback = await download_model(cluster, 1), Rollbacks._describe_rollback
+
+        async def describe_falsely(*arguments):
+            return replace(await describe_rollback(*arguments), model_hash="0" * 64)
+
+        monkeypatch.setattr(Rollbacks, "_describe_rollback", describe_falsely)
+        monkeypatch.setattr(cluster.replicas[0].committer, "_correct_model_hash", AsyncMock(return_value=False))
+        assert await roll_back(cluster, 1) == 3
+        head = await (await cluster.connect(cluster.admin_id)).poll_head()
+        assert head.manifest.rollback.model_hash == describe_snapshot(1, expected).model_hash
+        assert np.array_equal(await download_model(cluster, 3), expected)
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])

@@ -1,5 +1,6 @@
 """The roster of an upgraded consortium, and the rosters that a client trusts."""
 
+import contextlib
 from urllib.parse import urlencode
 
 import msgspec
@@ -7,16 +8,19 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
+from tests.support.faulty_replica import FaultyReplica
 from tests.support.trainers import change_roster
 from volary.aggregation.registry import RULE_VERSION
 from volary.client.transport import Request
 from volary.identity import provisioning
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import SubmitQuery, UpdateState
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
+from volary.store.ledger.view import LedgerHead
 
 pytestmark = pytest.mark.integration
 
@@ -129,3 +133,16 @@ async def test_replica_cannot_forge_an_update_before_the_requirement(cluster):
     blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
     await wait_for_heartbeats(cluster)
     assert not await cluster.replicas[0].peers.push_blob(cluster.replica_ids[1], blob)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a commit needs no certificate yet")
+async def test_replica_cannot_forge_a_commit_before_the_requirement(cluster, monkeypatch):
+    parent, adversary = await cluster.commit_versions(), FaultyReplica(cluster.replicas[0], monkeypatch)
+    seal = replace(parent.manifest.seal, version=2)
+    data = encode_object(replace(parent.manifest, version=2, parent=parent.head.hash, seal=seal))
+    await adversary.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
+    await adversary.write_ledger(head=LedgerHead(2, compute_hash(data), seal.cut), seal=seal)
+    await (replica := cluster.replicas[1]).ledger.refresh()
+    with contextlib.suppress(UnavailableError):
+        await replica.chain_verifier.verify_head()
+        pytest.fail("an honest replica signs a version that no step has computed")

@@ -10,20 +10,29 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from tests.support.cluster import Cluster, wait_until
+from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
 from tests.support.trainers import revoke_member, sign_as_admin
 from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Rollback
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import RefusalError, UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Signature
 from volary.protocol.statements import StepStatement
 from volary.protocol.update import UpdateStatement, compute_update_id, encode_envelope
+from volary.protocol.verification import VerificationReport
 from volary.store.blobs.directory import Blob
-from volary.store.ledger.view import CUT_AT_OWN_REVISION, LOSSES_KEY, ROSTER_KEY, LedgerHead, Loss, StepCertificate
+from volary.store.ledger.view import (
+    CUT_AT_OWN_REVISION,
+    LOSSES_KEY,
+    ROSTER_KEY,
+    WITHDRAWAL_PREFIX,
+    LedgerHead,
+    Loss,
+    StepCertificate,
+)
 from volary.store.metadata.interface import Transaction
 from volary.store.peers.replication import BlobDestroyedError
 from volary.store.submit import payload_repair
@@ -54,6 +63,13 @@ async def store_chain_blob(adversary, value):
 
 async def write_key(adversary, key, value):
     await adversary.replica.supervisor.metadata.transact([Transaction([], [(key, encode_object(value))])])
+
+
+async def has_signing_error(client, member_id, cause):
+    status = await client.get_status()
+    [state] = [health.state for health in status.replicas if health.member_id == member_id]
+    details = [problem.detail for problem in status.health.problems if member_id in problem.title]
+    return state == "cannot_sign" and any(cause in detail for detail in details)
 
 
 async def assert_no_head_is_signed(cluster, cause):
@@ -178,23 +194,19 @@ async def test_earlier_head_is_not_signed_again_after_a_restart(cluster, adversa
         ("f", "max_byzantine_count is 1"),
         ("rule state", "rule state is not that of version 0"),
         ("replay", "already has an outcome in version 1"),
-        ("small buffer", "it has 1 admissible updates, expected buffer_size 3"),
     ],
 )
-async def test_invalid_seal_is_not_signed(cluster, adversary, fault, cause):
+async def test_invalid_seal_is_not_signed(cluster, adversary, monkeypatch, fault, cause):
     adversary.replace_method("scheduler._is_due", lambda *_: False)
-    manifest = cluster.head.manifest
+    for replica in cluster.replicas.values():
+        monkeypatch.setattr(replica.committer, "withdraw_rollback", AsyncMock())
+    manifest, model_hash = cluster.head.manifest, adversary.replica.snapshots.by_version[0].model_hash
     changes = {
         "rule": {"rule": "mean"},
         "f": {"max_byzantine_count": 1},
-        "rule state": {"rollback": Rollback(0, manifest.record_hash, "0" * 64, cluster.admin_id)},
+        "rule state": {"rollback": Rollback(0, manifest.record_hash, model_hash, cluster.admin_id)},
         "replay": {},
-        "small buffer": {},
     }[fault]
-    if fault == "small buffer":
-        await (await cluster.connect(trainer := cluster.trainer_ids[3])).submit_update(
-            *cluster.create_update(trainer, 1, 1)
-        )
     headers = [cluster.create_update(trainer)[0] for trainer in cluster.trainer_ids[:3] if fault == "replay"]
     await adversary.write_ledger(
         seal=replace(manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, **changes),
@@ -208,6 +220,50 @@ async def test_invalid_seal_is_not_signed(cluster, adversary, fault, cause):
     statement = StepStatement(0, 2, compute_hash(replica.committer._computed[1].manifest))
     await adversary.replica.certifier.certify(statement)
     assert statement in adversary.refusals
+    admin = await cluster.connect(cluster.admin_id, 1)
+    await wait_until(functools.partial(has_signing_error, admin, cluster.replica_ids[1], cause))
+
+
+@pytest.mark.parametrize("invented_count", [0, 2])
+async def test_buffer_below_k_is_not_signed(cluster, adversary, monkeypatch, invented_count):
+    for replica in cluster.replicas.values():
+        monkeypatch.setattr(replica.committer, "_compute_version", AsyncMock())
+    client = await cluster.connect(trainer := cluster.trainer_ids[3])
+    await client.submit_update(*cluster.create_update(trainer, 1, 1))
+    headers = [cluster.create_update(other, 2, 1)[0] for other in cluster.trainer_ids[:invented_count]]
+    update_ids = tuple(map(compute_update_id, headers))
+    seal = replace(cluster.head.manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, unavailable_ids=update_ids)
+    await adversary.write_ledger(seal=seal, updates=zip(update_ids, headers, strict=True))
+    for replica in map(cluster.replicas.get, (1, 2)):
+        with pytest.raises(UnavailableError, match="it has 1 admissible updates, expected buffer_size 3"):
+            await replica.chain_verifier.verify_buffer((await replica.ledger.refresh()).get_sealed_buffer())
+
+
+async def test_status_shows_a_replica_whose_results_differ_until_one_matches(cluster, monkeypatch):
+    admin, replica = await cluster.connect(cluster.admin_id, 1), cluster.replicas[0]
+    run_step = replica.step_process.run_step
+
+    async def run_wrong_step(buffer):
+        result = (response := await run_step(buffer)).result
+        manifest = encode_object(replace(decode_object(result.manifest, Manifest), lookahead=1000.0))
+        return replace(response, result=dataclasses.replace(result, manifest=manifest))
+
+    async def commit_after_replica_0(commit_version, seal, *arguments):
+        await wait_until(lambda: (computed := replica.committer._computed) and computed[0].seal == seal)
+        return await commit_version(seal, *arguments)
+
+    for ledger in (other.ledger for other in cluster.replicas.values()):
+        monkeypatch.setattr(ledger, "commit_version", functools.partial(commit_after_replica_0, ledger.commit_version))
+    with monkeypatch.context() as patch:
+        patch.setattr(replica.step_process, "run_step", run_wrong_step)
+        await cluster.commit_versions()
+    await wait_until(functools.partial(has_signing_error, admin, replica.member_id, "version 2 differs"))
+    await cluster.commit_versions()
+
+    async def are_all_ready():
+        return {health.state for health in (await admin.get_status()).replicas} == {"ready"}
+
+    await wait_until(are_all_ready)
 
 
 @pytest.mark.parametrize("fault", ["earlier roster", "fork", "no roster"])
@@ -261,7 +317,6 @@ async def test_payload_that_a_replica_declares_lost_is_merged(cluster, adversary
     assert {(await admin.get_outcome(update_id)).state for update_id in update_ids} == {UpdateState.MERGED}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a destroyed payload counts towards K")
 async def test_invented_updates_do_not_fill_a_buffer(cluster, adversary, monkeypatch):
     adversary.replace_method("scheduler._is_due", lambda *_: False)
     monkeypatch.setattr(payload_repair, "REUPLOAD_GRACE_SECONDS", 0.5)
@@ -270,10 +325,56 @@ async def test_invented_updates_do_not_fill_a_buffer(cluster, adversary, monkeyp
     headers = [cluster.create_update(other, 2, 1)[0] for other in cluster.trainer_ids[:2]]
     await adversary.write_ledger(updates=[(compute_update_id(header), header) for header in headers])
     await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
-    assert (await client.get_outcome(update_id)).state is not UpdateState.MERGED
+    assert (await client.get_outcome(update_id)).state is UpdateState.PENDING
+    for other in cluster.trainer_ids[:2]:
+        await (await cluster.connect(other)).submit_update(*cluster.create_update(other, 3, 2))
+    await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 3)
+    assert (await client.get_outcome(update_id)).state is UpdateState.MERGED
+
+
+async def test_seal_below_k_is_committed_without_its_updates(cluster, adversary):
+    adversary.replace_method("scheduler._is_due", lambda *_: False)
+    client = await cluster.connect(trainer := cluster.trainer_ids[3])
+    update_id = (await client.submit_update(*cluster.create_update(trainer, 1, 1))).update_id
+    await adversary.write_ledger(seal=replace(cluster.head.manifest.seal, version=2, cut=CUT_AT_OWN_REVISION))
+    await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
+    assert (await client.get_outcome(update_id)).state is UpdateState.PENDING
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody signs the lost numbers")
 async def test_version_is_not_withdrawn_through_the_ledger(cluster, adversary):
     await write_key(adversary, LOSSES_KEY, [Loss(0, 1, 1)])
     assert not (await cluster.replicas[1].ledger.refresh()).is_version_lost(1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no quorum certifies a roster before its commit")
+async def test_roster_that_the_store_has_refused_is_not_adopted(cluster, adversary):
+    view = adversary.replica.ledger.view
+    parameters = replace(view.roster.parameters, rule="unknown")
+    signed = sign_as_admin(cluster, replace(view.roster, number=1, parent=view.roster_hash, parameters=parameters))
+    with pytest.raises(RefusalError, match="rule 'unknown'"):
+        await (await cluster.connect(cluster.admin_id, 1)).put_roster(signed)
+    await write_key(adversary, ROSTER_KEY, await store_chain_blob(adversary, signed))
+    if (await cluster.replicas[1].ledger.refresh()).roster.number == 1:
+        pytest.fail("an honest replica uses the refused roster")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody signs the cut of a head")
+async def test_pending_update_is_not_deleted_through_the_ledger(cluster, adversary):
+    client = await cluster.connect(trainer := cluster.trainer_ids[3], 1)
+    update_id = (await client.submit_update(*cluster.create_update(trainer, 1, 1))).update_id
+    view = await adversary.replica.ledger.refresh()
+    await adversary.write_ledger(head=replace(view.head, cut=view.revision))
+    if update_id not in (await cluster.replicas[1].ledger.refresh()).pending:
+        pytest.fail("the acknowledged update is neither pending nor in a version")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody signs the withdrawal of a report")
+async def test_verification_report_is_not_deleted_through_the_ledger(cluster, adversary):
+    report = VerificationReport(1, 1, cluster.head.head.hash, (), ((1, 1),))
+    signed = Signer(cluster.consortium.credentials[AGGREGATOR_ID]).sign(report)
+    await (await cluster.connect(AGGREGATOR_ID, 1)).put_verification_report(signed)
+    assert AGGREGATOR_ID in (await cluster.replicas[1].ledger.refresh()).verification_reports
+    await write_key(adversary, WITHDRAWAL_PREFIX + AGGREGATOR_ID, None)
+    if AGGREGATOR_ID not in (await cluster.replicas[1].ledger.refresh()).verification_reports:
+        pytest.fail("the alarm is deleted")

@@ -19,6 +19,8 @@ from volary.protocol.roster import Roster
 from volary.protocol.update import BufferEntry
 
 _ADMISSION_REASONS = ("stale", "revoked", "enrolment_waiting")
+_FULL_BUFFER_RULE_VERSION = 9
+"""Under earlier ones, a destroyed payload counted towards K."""
 
 
 class FindingCode(StrEnum):
@@ -194,5 +196,7 @@ def _check_record(
         if not rejected.reason or is_false_reason:
             yield FindingCode.INVALID_OUTCOME, f"update {rejected.update_id} has false reason {rejected.reason!r}"
     admissible_count = hidden_count + sum(reason is None for reason in reasons.values())
+    if seal.rule_version >= _FULL_BUFFER_RULE_VERSION:
+        admissible_count -= sum(reasons.get(update_id, "") is None for update_id in set(seal.unavailable_ids))
     if record.merged and admissible_count < seal.buffer_size:
         yield FindingCode.BUFFER_TOO_SMALL, f"the buffer has {admissible_count} updates, K is {seal.buffer_size}"

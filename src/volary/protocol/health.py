@@ -41,6 +41,7 @@ _REPLICA_STATES = {
     "disk_failing": "stores no slices, since its writes fail or hang",
     "read_errors": "cannot read some of its slices",
     "lagging": "cannot index the newest version",
+    "cannot_sign": "cannot sign new versions",
     "gateway_stalled": "serves no member, since its gateway process does not answer",
 }
 _QUALITY_ALARM_CAUSES = {
@@ -165,7 +166,7 @@ def _find_replica_problems(status: Status) -> Iterator[Problem]:
     for replica in status.replicas:
         if replica.state != "ready" and (status.is_current or replica.member_id != status.replica):
             title = f"{replica.member_id} {_REPLICA_STATES.get(replica.state, f'is {replica.state}')}"
-            detail = replica.etcd_error or f"{counts}; commits need {count // 2 + 1}"
+            detail = replica.etcd_error or replica.signing_error or f"{counts}; commits need {count // 2 + 1}"
             yield Problem(ProblemCode.REPLICA_NOT_READY, Severity.WARNING, title, detail)
 
 

@@ -214,7 +214,7 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     state: Annotated[str, msgspec.Meta(pattern=r"\A[a-z_]{1,32}\Z")]
     """`ready`, `starting` (not yet caught up), `repairing` (it serves, but lacks something that the store retains),
     `no_quorum` (it or its etcd member has lost the majority), `disk_full`, `lagging` (it cannot index the head) or
-    `unreachable`."""
+    `unreachable`. A `Status` has `cannot_sign` for a ready one with a `signing_error`."""
     head_version: Count | None = None
     is_metadata_leader: bool = False
     free_disk_bytes: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] | None = None
@@ -233,6 +233,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     """The median time that it recently took to save an update, without the upload. None: it saved none."""
     ledger_read_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
     """The median duration of its recent reads from etcd's quorum. None while it is unreachable."""
+    signing_error: str | None = None
+    """Why it has not signed the newest head or step that it has checked."""
 
 
 class Status(msgspec.Struct, frozen=True):

@@ -162,8 +162,7 @@ class InvariantChecker:
             self.require(reason or is_fresh, "a stale update is never merged")
         if record.merged:
             self.merging_version = seal.version
-            update_count = len(record.merged) + len(seal.unavailable_ids)
-            self.require(update_count >= seal.buffer_size, "a buffer has at least K updates")
+            self.require(len(record.merged) >= seal.buffer_size, "a buffer has at least K updates")
 
     def _check_roster(self, _, value, revision):
         roster_hash = decode_object(value, str)

@@ -46,6 +46,10 @@ FIRST_MANIFEST = encode_object(Manifest(0, None, compute_hash(GENESIS), compute_
 _RETENTION = RetentionConfig(delta_versions=RETAINED_DELTA_VERSIONS, snapshot_interval=1)
 
 
+async def _skip_model_hash(seal):
+    return False
+
+
 async def _skip_copy_count(version):
     """The simulated replicas have equal retention settings and store no snapshots."""
 
@@ -98,6 +102,7 @@ class SimulatedReplica:
             None,
             None,
             ShardedStep(blobs, ledger, None, None),
+            _skip_model_hash,
         )
 
     def _list_health(self):

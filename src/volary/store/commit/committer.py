@@ -9,7 +9,7 @@ import contextlib
 import logging
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -68,7 +68,10 @@ class Committer:
         chain_verifier: ChainVerifier,
         certifier: Certifier,
         sharded_step: ShardedStep,
+        correct_model_hash: Callable[[Seal], Awaitable[bool]],
     ) -> None:
+        """`correct_model_hash` is as in `RollbackVerifier`."""
+        self._correct_model_hash = correct_model_hash
         self._sharded_step = sharded_step
         self._chain_verifier = chain_verifier
         self._certifier = certifier
@@ -90,6 +93,9 @@ class Committer:
         """A version, and the monotonic time from which peers are asked to assemble its updates."""
         self.is_fetching_payloads = False
         self._step_seconds = 0.0
+        self._compared_version = 0
+        self.result_error: str | None = None
+        """Set while this replica's last compared step has another result than the committed one."""
 
     async def seal_buffer(self, must_reject_revoked: bool = False) -> SealedBuffer | None:
         """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full.
@@ -140,6 +146,19 @@ class Committer:
                 return compute_hash(computed[1].manifest)
             await self._step_ended.wait(_SEAL_POLL_SECONDS)
         return None
+
+    def compare_result(self) -> None:
+        """Update `result_error` once the last computed version is committed, unless that has an amended seal."""
+        if self._computed is None or (seal := self._computed[0].seal).version == self._compared_version:
+            return
+        with contextlib.suppress(*RETRYABLE_ERRORS):
+            for data in self._chain.get_manifests(seal.version, seal.version):
+                self._compared_version = seal.version
+                if data == self._computed[1].manifest:
+                    self.result_error = None
+                elif decode_object(data, Manifest).seal == seal:
+                    self.result_error = f"its result for version {seal.version} differs from the committed one"
+                    logger.error("the step's result differs from the committed one", extra={"version": seal.version})
 
     def _start_local_write(self, result: StepResult) -> asyncio.Task[None]:
         """A signer stores what it signs, so that no committer can withhold a certified version."""
@@ -208,9 +227,12 @@ class Committer:
         view = self._ledger.view
         is_current = buffer.seal.roster_hash == view.roster_hash
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
-        if await self._readmit_found_payloads(buffer):
+        if await self._readmit_found_payloads(buffer) or await self._correct_model_hash(buffer.seal):
             return
         update_ids = list_required_updates(buffer, roster)
+        if 0 < len(update_ids) < buffer.seal.buffer_size:  # The version then only rejects the other entries.
+            await self._defer_updates(buffer.seal, update_ids, keeps_cut=True)
+            return
         for attempt_index in range(_MAX_SHARDED_ATTEMPTS + _MAX_STEP_ATTEMPTS):
             is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and self._sharded_step.is_preferred(buffer, update_ids)
             if missing_ids := await self._fetch_payloads(buffer.seal, update_ids, needs_local_copy=not is_sharded):
@@ -226,6 +248,7 @@ class Committer:
             fields = {"version": buffer.seal.version, "seconds": self._step_seconds}
             logger.info("step ended", extra={**fields, "is_sharded": is_sharded})
             if response.result is not None:
+                self.compare_result()
                 self._computed = (buffer, response.result)
                 if view.roster.requires_certificates:
                     self._start_local_write(response.result)
@@ -322,14 +345,14 @@ class Committer:
     async def _read_chain_blob(self, name: str) -> bytes:
         return await self._blobs.read_blob(BlobKind.CHAIN, name)
 
-    async def _defer_updates(self, seal: Seal, update_ids: list[str], is_full: bool) -> None:
+    async def _defer_updates(self, seal: Seal, update_ids: list[str], keeps_cut: bool) -> None:
         """A transaction takes only some. The next follows at once, unless another replica has amended `seal`."""
-        while await self._ledger.defer_updates(seal, update_ids, seed := secrets.token_bytes(32), is_full):
+        while await self._ledger.defer_updates(seal, update_ids, seed := secrets.token_bytes(32), keeps_cut):
             seal = self._ledger.view.seal
             deferred_ids = set(seal.deferred_ids or ()).intersection(update_ids)
             logger.warning("deferred updates", extra={"version": seal.version, "update_ids": sorted(deferred_ids)})
             update_ids = [update_id for update_id in update_ids if update_id not in deferred_ids]
-            if not (update_ids and is_full and seal.seed == seed):
+            if not (update_ids and keeps_cut and seal.seed == seed):
                 return
 
     async def _exclude_payloads(self, seal: Seal, missing_ids: list[str], update_count: int) -> None:

@@ -409,17 +409,17 @@ class Ledger:
         amended = msgspec.structs.replace(seal, unavailable_ids=update_ids)
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
-    async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, is_full: bool) -> bool:
+    async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, keeps_cut: bool) -> bool:
         """Move updates to the next buffer by writing their inbox entries again, which puts them after the cut.
 
-        Unless the buffer `is_full` without them, all of it is deferred and the version is empty.
+        Without `keeps_cut`, the whole buffer is deferred and the version is empty.
         """
         view = self.view
         if not view.is_sealed or view.seal != seal:
             return False
         entries = [view.pending[update_id] for update_id in update_ids[:MAX_BATCH_SIZE]]
         deferred_ids = (*(seal.deferred_ids or ()), *update_ids[:MAX_BATCH_SIZE])
-        cut = seal.cut if is_full else view.head.cut
+        cut = seal.cut if keeps_cut else view.head.cut
         amended = msgspec.structs.replace(seal, cut=cut, seed=seed, deferred_ids=deferred_ids)
         puts = map(_create_deferral_put, entries)
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)), *puts)
@@ -430,6 +430,11 @@ class Ledger:
         return await self._write_if_sealed(
             seal, (SEAL_KEY, encode_versioned(amended)), *self._create_rule_version_puts(amended)
         )
+
+    async def replace_rollback(self, seal: Seal, rollback: Rollback) -> bool:
+        """`rollback` restores the same version as that of `seal`."""
+        amended = msgspec.structs.replace(seal, rollback=rollback)
+        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
     async def commit_version(
         self, seal: Seal, manifest_hash: str, certificate: StepCertificate | msgspec.UnsetType = msgspec.UNSET

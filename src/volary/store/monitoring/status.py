@@ -29,6 +29,11 @@ from volary.store.supervisor import EtcdSupervisor
 _ALL_BANKS = AttributionScope()
 
 
+def _show_signing_error(health: ReplicaHealth) -> ReplicaHealth:
+    """To its peers the replica stays `ready`: it holds its copies, and must compute a step to end the error."""
+    return replace(health, state="cannot_sign") if health.state == "ready" and health.signing_error else health
+
+
 @dataclass(frozen=True)
 class StatusReporter:
     member_id: str
@@ -91,7 +96,7 @@ class StatusReporter:
             parameters=self.ledger.view.parameters if self.ledger.view.is_initialized else roster.parameters,
             trainer_count=trainer_count,
             waiting_enrolments=self.ledger.view.participation.waiting if self.ledger.view.is_initialized else (),
-            replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
+            replicas=tuple(sorted(map(_show_signing_error, replicas), key=lambda health: health.member_id)),
             pinned_versions=self.ledger.view.pins,
             lost_roster_hashes=self.ledger.view.list_unmerged_rosters(),
             withdrawn_pins=tuple(filter(self.ledger.view.is_version_lost, self.ledger.view.saved_pins)),

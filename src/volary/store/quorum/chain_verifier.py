@@ -16,7 +16,7 @@ import msgspec
 
 from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.signatures import Verifier
-from volary.protocol.admission import get_rejection_reason
+from volary.protocol.admission import list_required_updates
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -44,21 +44,6 @@ def _load_head(path: Path) -> VerifiedHead | None:
     return decode_object(data, VerifiedHead) if (data := read_checksummed_file(path)) else None
 
 
-def _count_admissible_updates(buffer: SealedBuffer, roster: Roster) -> int:
-    seal = buffer.seal
-    conditions = seal.version - 1, seal.max_staleness, roster, seal.waiting_enrolments
-    return sum(get_rejection_reason(entry, *conditions) is None for entry in buffer.entries)
-
-
-@contextlib.contextmanager
-def _report_invalid_ledger(subject: str) -> Iterator[None]:
-    """To a client this is an outage: the replica signs nothing that depends on `subject`."""
-    try:
-        yield
-    except IntegrityError as error:
-        raise UnavailableError(f"the ledger's {subject} is invalid: {error}") from error
-
-
 class ChainVerifier:
     def __init__(
         self,
@@ -79,6 +64,22 @@ class ChainVerifier:
         self._last_roster: tuple[str, Roster] | None = None
         self._verified_buffer: SealedBuffer | None = None
         self.head = _load_head(path) or VerifiedHead(requires_certificates=bool(initial_roster.requires_certificates))
+        self._errors: dict[str, str] = {}
+        """By `head` or `seal`: why the last one that was checked is invalid."""
+
+    @property
+    def error(self) -> str | None:
+        return next(iter(self._errors.values()), None)
+
+    @contextlib.contextmanager
+    def _report_invalid_ledger(self, key: str, version: int) -> Iterator[None]:
+        """To a client this is an outage: the replica signs nothing that depends on the ledger's `key`."""
+        try:
+            yield
+        except IntegrityError as error:
+            self._errors[key] = f"the ledger's {key} of version {version} is invalid: {error}"
+            raise UnavailableError(self._errors[key]) from error
+        self._errors.pop(key, None)
 
     def get_verified_hash(self, version: int) -> str | None:
         """Return the hash of `version`, or None unless it is the verified head or an ancestor."""
@@ -102,8 +103,9 @@ class ChainVerifier:
             head, epoch = view.head, view.control.epoch
             await self._chain.catch_up()
             if (previous.epoch, previous.hash) == (epoch, head.hash):
+                self._errors.pop("head", None)
                 return
-            with _report_invalid_ledger(f"head, version {head.version},"):
+            with self._report_invalid_ledger("head", head.version):
                 if previous.hash and epoch != previous.epoch:
                     raise IntegrityError(
                         f"it has epoch {epoch}, but this replica was not restored since epoch {previous.epoch}"
@@ -146,14 +148,14 @@ class ChainVerifier:
         seal = buffer.seal
         if self.head.hash != buffer.parent_hash:
             raise UnavailableError(f"the parent of version {seal.version} is no longer the head")
-        with _report_invalid_ledger(f"seal of version {seal.version}"):
+        with self._report_invalid_ledger("seal", seal.version):
             roster = await self._load_roster(seal.roster_hash, self.head.roster_number)
             if self._ledger.view.get_sealed_buffer() != buffer:
                 raise UnavailableError(f"the seal of version {seal.version} is no longer current")
             if buffer == self._verified_buffer:
                 return
             can_merge = buffer.entries and not (seal.rollback or seal.is_discarded)
-            if can_merge and (count := _count_admissible_updates(buffer, roster)) < seal.buffer_size:
+            if 0 < (count := len(list_required_updates(buffer, roster))) < seal.buffer_size:
                 raise IntegrityError(f"it has {count} admissible updates, expected buffer_size {seal.buffer_size}")
             started_ids = self._ledger.view.list_started_trainers(seal.cut) if can_merge else ()
             for error in find_seal_errors(seal, roster, started_ids):

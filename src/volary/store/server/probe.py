@@ -32,4 +32,4 @@ async def read_local_state(config: StoreConfig, timeout: float) -> tuple[str, st
         await transport.aclose()
     status = msgspec.json.decode(body, type=Status)
     health = next(health for health in status.replicas if health.member_id == status.replica)
-    return health.state, health.etcd_error or ""
+    return health.state, health.etcd_error or health.signing_error or ""

@@ -47,6 +47,7 @@ from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.confirmation import Confirmations
 from volary.store.quorum.model_hashes import ModelHashes
+from volary.store.quorum.rollback_verifier import RollbackVerifier
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
 from volary.store.recovery.lost_revocations import LostRosterReceiver
@@ -233,6 +234,9 @@ class Replica:
             blobs.directory.root, config.step_thread_count, self.signer.chain_id, config.credentials
         )
         self.sharded_step = ShardedStep(blobs, ledger, self.membership, launcher.start_driver)
+        rollback_verifier = RollbackVerifier(
+            ledger, self.archive, self.certifier, lambda snapshot: self.confirmations.describe_model(snapshot)
+        )
         self.committer = Committer(
             ledger,
             chain,
@@ -244,6 +248,7 @@ class Replica:
             self.chain_verifier,
             self.certifier,
             self.sharded_step,
+            rollback_verifier.correct_model_hash,
         )
         self.confirmations: Confirmations = Confirmations(
             signer=self.signer,
@@ -388,6 +393,7 @@ class Replica:
             unreachable_storage_ids=tuple(sorted(self.storage.inventories.select_nodes("unreachable"))),
             save_seconds=self.submissions.pacer.save_seconds,
             ledger_read_seconds=self.read_timer.get_seconds(),
+            signing_error=self.chain_verifier.error or self.committer.result_error,
         )
 
     async def update_submit_interval(self) -> None:

@@ -196,6 +196,7 @@ class ReplicaTasks:
         replica.publisher.wake_polls()
         if replica.publisher.is_ready:
             replica.repair.record_readiness()
+            replica.committer.compare_result()
         replica.uploads.discard_expired()
         replica.free_disk_bytes = replica.blobs.directory.get_free_bytes()
         replica.ballast.allocate_space(replica.free_disk_bytes - replica.config.min_free_disk_bytes)
