@@ -12,6 +12,7 @@ import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.store_load.setup import AUDITOR_ID, OBSERVER_ID, get_trainer_id
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport
 from volary.concurrency import map_concurrently
@@ -50,7 +51,7 @@ async def read_metrics(run):
     totals = Counter()
     for url in run.urls:
         try:
-            text = (await transport.send_request(url, Request("GET", "/metrics"))).decode()
+            text = (await transport.send_request(url, Request("GET", "/metrics", max_size=MAX_MESSAGE_SIZE))).decode()
         except UnavailableError:
             continue
         for family in text_string_to_metric_families(text):

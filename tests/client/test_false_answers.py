@@ -15,7 +15,7 @@ from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
 from tests.support.trainers import SINGLE_UPDATE, roll_back
 from volary.aggregator.reports import VersionResult, publish_results
 from volary.client.download import LocalModel, download_version, fetch_genesis
-from volary.client.responses import decode_json
+from volary.client.responses import MAX_MESSAGE_SIZE, decode_json
 from volary.client.transport import Request
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer
@@ -118,7 +118,7 @@ async def test_client_gets_true_results_although_each_answer_has_a_false_field(c
 async def test_snapshot_of_an_undone_version_is_refused(cluster, is_rollback_lost):
     honest = await cluster.connect(cluster.admin_id, 1)
     await wait_until(lambda: all(2 in replica.snapshots.by_version for replica in cluster.replicas.values()))
-    undone = await honest._call(Request("GET", "/v1/snapshots/2?needs_quorum=true"))
+    undone = await honest._call(Request("GET", "/v1/snapshots/2?needs_quorum=true", max_size=MAX_MESSAGE_SIZE))
     rollback_version = await roll_back(cluster, 1)
     await cluster.commit_versions()
     paths = []

@@ -12,6 +12,7 @@ from tests.support.trainers import revoke_member
 from volary.client import relay as relay_module
 from volary.client import relay_server
 from volary.client.relay import Relay, RelayConfig
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport, _decode_refusal
 from volary.codec.snapshot import compress_chunk
@@ -190,7 +191,9 @@ async def test_relay_serves_only_current_trainers_of_its_bank_and_no_updates(ban
         async with contextlib.aclosing(Transport(context, get_relay_dns_name("alpha"))) as transport:
             try:
                 return len(
-                    await transport.send_request(bank.urls[0], Request("GET", f"/v1/blobs/{kind}/{bank.names[0]}"))
+                    await transport.send_request(
+                        bank.urls[0], Request("GET", f"/v1/blobs/{kind}/{bank.names[0]}", max_size=MAX_MESSAGE_SIZE)
+                    )
                 )
             except RefusalError as error:
                 return error.reason

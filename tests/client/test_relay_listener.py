@@ -9,6 +9,7 @@ import pytest
 from tests.support.cluster import run_cluster
 from tests.support.trainers import RecordedTrainer, poll_until
 from volary.client.relay_listener import MAX_CONNECTIONS_PER_ACCOUNT
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import get_relay_dns_name
 from volary.identity.roster import parse_url
@@ -23,7 +24,7 @@ def test_idle_connections_are_bounded_and_lock_no_peer_out(tmp_path, member_id):
     async def request_lease():
         context = create_client_context(cluster.consortium.credentials["alpha/three"])
         async with contextlib.aclosing(Transport(context, get_relay_dns_name("alpha"))) as transport:
-            return await transport.send_request(url, Request("PUT", "/v1/upload-lease"), 30)
+            return await transport.send_request(url, Request("PUT", "/v1/upload-lease", max_size=MAX_MESSAGE_SIZE), 30)
 
     def count_accepted_connections():
         connections = psutil.Process().net_connections()

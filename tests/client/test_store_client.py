@@ -16,6 +16,7 @@ from tests.support.trainers import SINGLE_UPDATE
 from volary.client import failover, race, upload_path
 from volary.client.heads import ForkError
 from volary.client.replica_list import ReplicaList
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request
 from volary.codec.snapshot import compress_chunk
@@ -311,7 +312,7 @@ async def test_unreachable_store_names_each_replica(cluster):
 async def test_missing_endpoint_names_the_upgrade_order(cluster):
     client = await cluster.connect(cluster.admin_id)
     with pytest.raises(RefusalError, match="upgrade the replicas before their clients"):
-        await client._call(Request("GET", "/v1/later-endpoint"))
+        await client._call(Request("GET", "/v1/later-endpoint", max_size=MAX_MESSAGE_SIZE))
 
 
 @pytest.mark.parametrize(("proof_seconds", "is_hint_true", "expected"), [(600, True, 1), (0, True, 2), (600, False, 2)])

@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from volary.client import transport as transport_module
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transfer_meter import TransferMeter, current_meter
 from volary.client.transport import Request, StallError, Transport
 from volary.concurrency import cancel_tasks
@@ -29,7 +30,9 @@ def test_socket_is_closed_although_the_server_never_ends_the_tls_shutdown(tmp_pa
 
     async def send_request():
         transport = Transport(create_client_context(cluster.consortium.credentials[cluster.admin_id]), REPLICA_DNS_NAME)
-        body = await transport.send_request(f"https://127.0.0.1:{listener.getsockname()[1]}", Request("GET", "/"), 60)
+        body = await transport.send_request(
+            f"https://127.0.0.1:{listener.getsockname()[1]}", Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 60
+        )
         await transport.aclose()
         await cluster.aclose()
         return body
@@ -52,7 +55,9 @@ async def test_only_a_host_that_drops_packets_is_silent(drops_packets):
         if drops_packets:
             other_client.connect(listener.getsockname())
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
-        request = asyncio.create_task(transport.send_request(url, Request("GET", "/"), stall_timeout=0.4))
+        request = asyncio.create_task(
+            transport.send_request(url, Request("GET", "/", max_size=MAX_MESSAGE_SIZE), stall_timeout=0.4)
+        )
         while not request.done():
             was_silent = meter.is_silent()
             await asyncio.sleep(0)
@@ -78,7 +83,7 @@ async def test_unsolicited_response_closes_the_connection(tmp_path):
         server = await asyncio.start_server(answer_twice, "127.0.0.1", 0, ssl=context)
         async with server, contextlib.aclosing(transport):
             url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-            assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
+            assert await transport.send_request(url, Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 60) == b"ok"
             is_idle.set()
             await asyncio.wait_for(is_closed.wait(), 30)
 
@@ -106,11 +111,11 @@ async def test_only_an_idempotent_request_is_repeated_after_an_idle_connection_w
     async with serve_one_request_per_connection(tmp_path) as (transport, port, requests):
         url = f"https://127.0.0.1:{port}"
         for _ in range(2):
-            assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
+            assert await transport.send_request(url, Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 60) == b"ok"
         with pytest.raises(UnavailableError):
-            await transport.send_request(url, Request("POST", "/"), 60)
+            await transport.send_request(url, Request("POST", "/", max_size=MAX_MESSAGE_SIZE), 60)
         with pytest.raises(UnavailableError, match="not percent-encoded"):
-            await transport.send_request(url, Request("GET", "/ HTTP/1.1\r\n\r\nGET /"), 60)
+            await transport.send_request(url, Request("GET", "/ HTTP/1.1\r\n\r\nGET /", max_size=MAX_MESSAGE_SIZE), 60)
     assert [request.split()[0] for request in requests] == [b"GET", b"GET", b"GET", b"POST"]
 
 
@@ -121,7 +126,12 @@ async def test_address_that_drops_packets_does_not_hide_the_next(tmp_path, monke
     async with serve_one_request_per_connection(tmp_path) as (transport, port, _):
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
             monkeypatch.setattr("volary.client.resolver.get_addresses", resolve_host)
-            assert await transport.send_request("https://replica.invalid", Request("GET", "/"), 60) == b"ok"
+            assert (
+                await transport.send_request(
+                    "https://replica.invalid", Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 60
+                )
+                == b"ok"
+            )
 
 
 async def test_lookup_that_outlasts_a_request_is_shared_and_serves_the_next(tmp_path, monkeypatch):
@@ -136,10 +146,15 @@ async def test_lookup_that_outlasts_a_request_is_shared_and_serves_the_next(tmp_
         url = f"https://replica.invalid:{port}"
         for _ in range(3):
             with pytest.raises(StallError):
-                await transport.send_request(url, Request("GET", "/"), 0.01)
-        assert await transport.send_request(f"https://127.0.0.1:{port}", Request("GET", "/"), 60) == b"ok"
+                await transport.send_request(url, Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 0.01)
+        assert (
+            await transport.send_request(
+                f"https://127.0.0.1:{port}", Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 60
+            )
+            == b"ok"
+        )
         may_answer.set()
-        assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
+        assert await transport.send_request(url, Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 60) == b"ok"
     assert hosts == ["replica.invalid"]
 
 
@@ -168,7 +183,9 @@ async def test_endless_response_ends_at_its_deadline(tmp_path, monkeypatch, faul
         url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
         try:
             with pytest.raises(StallError):
-                await asyncio.wait_for(transport.send_request(url, Request("GET", "/"), 0.3), 10)
+                await asyncio.wait_for(
+                    transport.send_request(url, Request("GET", "/", max_size=MAX_MESSAGE_SIZE), 0.3), 10
+                )
         finally:
             await transport.aclose()
             await cancel_tasks(handlers)

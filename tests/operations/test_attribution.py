@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import VersionRecord
@@ -58,7 +59,7 @@ def test_no_response_names_another_bank(store, member_id):
     client = store.call(store.connect(member_id))
     paths = ["head", "status", "dashboard", "verifications", "versions/1/updates"]
     for path in ["/metrics", *(f"/v1/{path}" for path in paths)]:
-        body = store.call(client._call(Request("GET", path)))
+        body = store.call(client._call(Request("GET", path, max_size=MAX_MESSAGE_SIZE)))
         assert [bank for bank in (b'"north', b'"south', b'"west') if bank in body] == [], path
     for received in (bytearray(), bytearray(1)):
         with pytest.raises(RefusalError) as raised:

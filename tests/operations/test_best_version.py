@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.operations.test_participation import change_roster
 from tests.support.cluster import OBSERVER_ID
 from tests.support.evaluation import evaluate_next_version
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.privacy import PrivacyPolicy
@@ -82,7 +83,7 @@ def test_status_shows_no_auprc_from_few_frauds(cluster, run_volary):
     status = " ".join(run_volary("status observer.toml").split())
     assert "fewer than 100 held-out frauds" in status and "0.987" not in status
     observer = cluster.call(cluster.connect(OBSERVER_ID))
-    metrics = cluster.call(observer._call(Request("GET", "/metrics"))).decode()
+    metrics = cluster.call(observer._call(Request("GET", "/metrics", max_size=MAX_MESSAGE_SIZE))).decode()
     assert {"volary_best_version 1.0", "volary_evaluated_auprc NaN", "volary_best_auprc NaN"} <= set(
         metrics.splitlines()
     )

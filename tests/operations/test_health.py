@@ -12,6 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.cluster import OBSERVER_ID
 from tests.support.trainers import RecordedTrainer, poll_until
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.protocol.chain import VersionRecord
 from volary.protocol.durability import VersionCopies
@@ -132,7 +133,9 @@ def test_status_dashboard_and_metrics_agree_during_a_stall(cluster, run_volary, 
     observer_text = run_volary("status observer.toml --trainers")
     assert summary in observer_text and "/trainer" not in observer_text
     assert json.loads(cluster.call(admin.get_dashboard()))["status"]["health"]["summary"] == summary
-    families = text_string_to_metric_families(cluster.call(admin._call(Request("GET", "/metrics"))).decode())
+    families = text_string_to_metric_families(
+        cluster.call(admin._call(Request("GET", "/metrics", max_size=MAX_MESSAGE_SIZE))).decode()
+    )
     values = {sample.labels.get("code", sample.name): sample.value for family in families for sample in family.samples}
     expected = {"volary_health": 2, "volary_active_trainers": 1, "stalled": 2, "too_few_trainers": 2, "quality": 0}
     assert {name: values[name] for name in expected} == expected

@@ -22,6 +22,7 @@ from tests.support.restore import (
     stop_replicas,
 )
 from tests.support.trainers import RecordedTrainer, poll_until
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.configuration import save_config
 from volary.identity.certificates import read_fingerprint
@@ -217,7 +218,9 @@ def test_presented_roster_revokes_nobody_unless_it_is_lost_and_a_current_admin_s
     without_trainer = replace(revoke_members(first_roster, [TRAINER_ID]), number=10)
 
     def present_roster(signed):
-        consortium.call(client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(signed))))
+        consortium.call(
+            client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(signed), max_size=MAX_MESSAGE_SIZE))
+        )
 
     for signer in (revoked_admin, Signer(consortium.credentials[OBSERVER_ID])):
         with pytest.raises(RefusalError, match=Reason.SIGNATURE_INVALID):
@@ -464,7 +467,9 @@ def test_presented_revocation_of_an_admin_that_the_backup_lacks_is_merged(consor
         shutil.rmtree(consortium.get_log_path(member_id))
     consortium.restore_backup(admin_id=admin_id)
     client = consortium.call(cluster.connect(OBSERVER_ID))
-    consortium.call(client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(lost_roster))))
+    consortium.call(
+        client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(lost_roster), max_size=MAX_MESSAGE_SIZE))
+    )
     run_volary("store restore merge admin.toml") if remedy == "merge" else consortium.call(restore_store(cluster))
     assert TRAINER_ID not in consortium.roster.members
 

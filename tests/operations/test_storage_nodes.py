@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from tests.support.trainers import poll_until
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import STORAGE_DNS_NAME
 from volary.identity.node_config import load_node_config
@@ -40,7 +41,9 @@ async def read_state(bank, url):
     credentials = load_node_config(Path(f"{bank}/storage.toml"), StorageConfig, Role.STORAGE).credentials
     async with contextlib.aclosing(Transport(create_client_context(credentials), STORAGE_DNS_NAME)) as transport:
         with contextlib.suppress(VolaryError):
-            return json.loads(await transport.send_request(url, Request("GET", "/v1/status")))["state"]
+            return json.loads(
+                await transport.send_request(url, Request("GET", "/v1/status", max_size=MAX_MESSAGE_SIZE))
+            )["state"]
     return None
 
 

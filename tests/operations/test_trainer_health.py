@@ -9,6 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
 from tests.support.trainers import RecordedTrainer, poll_until
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.codec.sparse import encode_update
 from volary.protocol.encoding import compute_hash
@@ -27,7 +28,9 @@ def disable_silence(monkeypatch):
 
 
 def read_trainer_metrics(cluster, member_id):
-    body = cluster.call(cluster.call(cluster.connect(member_id))._call(Request("GET", "/metrics")))
+    body = cluster.call(
+        cluster.call(cluster.connect(member_id))._call(Request("GET", "/metrics", max_size=MAX_MESSAGE_SIZE))
+    )
     samples = [sample for family in text_string_to_metric_families(body.decode()) for sample in family.samples]
     return {(item.name, *item.labels.values()): item.value for item in samples if "trainer" in item.labels}
 

@@ -14,6 +14,7 @@ from tests.support.cluster import AGGREGATOR_ID, wait_until
 from tests.support.mutations import ENDLESS, LyingServer, list_mutations
 from tests.support.storage import ShardedCluster
 from volary.client.failover import Endpoint
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.sliced_updates import assemble_updates
 from volary.client.transport import Request
 from volary.protocol import storage as messages
@@ -88,7 +89,7 @@ async def test_mutated_slices_or_batch_give_an_aggregator_only_true_updates(stor
 
     async def read_slices(url, body):
         if url not in bodies:
-            request = Request("POST", messages.SLICES_PATH, body)
+            request = Request("POST", messages.SLICES_PATH, body, max_size=MAX_MESSAGE_SIZE)
             bodies[url] = await client._storage_transport.send_request(url, request, 60)
         return lie if lie is not None and url == store.liar.url else bodies[url]
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.trainers import change_roster, download_model, revoke_member, roll_back, sign_as_admin
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.codec.snapshot import describe_snapshot
 from volary.identity.pem import load_authority
@@ -125,14 +126,16 @@ async def test_unsigned_pins_and_rollbacks_of_the_previous_release_are_kept(tmp_
         with monkeypatch.context() as patch:
             patch.setattr(admin_verifier, "SIGNING_RULE_VERSION", 1000)
             await cluster.commit_versions(2)
-            await admin._call(Request("PUT", "/v1/pins/1"))
+            await admin._call(Request("PUT", "/v1/pins/1", max_size=MAX_MESSAGE_SIZE))
             await admin.pin_version(2)
-            await admin._call(Request("POST", "/v1/rollbacks", msgspec.json.encode(RollbackRequest(1, 2))))
+            await admin._call(
+                Request("POST", "/v1/rollbacks", msgspec.json.encode(RollbackRequest(1, 2)), max_size=MAX_MESSAGE_SIZE)
+            )
             await admin.poll_head(2, 30)
         await cluster.commit_versions()
         for request in (
-            Request("DELETE", "/v1/pins/1"),
-            Request("POST", "/v1/rollbacks", msgspec.json.encode(RollbackRequest(2, 4))),
+            Request("DELETE", "/v1/pins/1", max_size=MAX_MESSAGE_SIZE),
+            Request("POST", "/v1/rollbacks", msgspec.json.encode(RollbackRequest(2, 4)), max_size=MAX_MESSAGE_SIZE),
         ):
             with pytest.raises(RefusalError, match="needs the admin's signature"):
                 await admin._call(request)

@@ -11,6 +11,7 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.faulty_replica import FaultyReplica
 from tests.support.trainers import change_roster
 from volary.aggregation.registry import RULE_VERSION
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.identity import provisioning
 from volary.protocol.blobs import BlobKind
@@ -37,7 +38,7 @@ async def submit_unsigned_update(cluster, trainer, base_version):
     header, payload = cluster.create_update(trainer, 1, base_version)
     query = SubmitQuery(1, base_version, header.payload_hash, len(payload), rebased_version=base_version)
     path = f"/v1/updates/{compute_update_id(header)}?{urlencode(msgspec.structs.asdict(query))}"
-    body = await (await cluster.connect(trainer))._call(Request("PUT", path, payload))
+    body = await (await cluster.connect(trainer))._call(Request("PUT", path, payload, max_size=MAX_MESSAGE_SIZE))
     assert msgspec.json.decode(body, type=Signed).cosignatures == ()
     return compute_update_id(header)
 

@@ -12,6 +12,7 @@ import pytest
 import uvloop
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster, wait_until
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import HandshakeRefusedError, Request, Transport
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
@@ -224,7 +225,9 @@ async def test_client_learns_that_its_handshake_was_queued_for_too_long(tmp_path
         transport = Transport(create_client_context(cluster.consortium.credentials[OBSERVER_ID]), REPLICA_DNS_NAME)
         async with contextlib.aclosing(transport):
             with pytest.raises(HandshakeRefusedError):
-                await transport.send_request(cluster.urls[0], Request("GET", "/v1/status"), stall_timeout=5)
+                await transport.send_request(
+                    cluster.urls[0], Request("GET", "/v1/status", max_size=MAX_MESSAGE_SIZE), stall_timeout=5
+                )
 
 
 @pytest.mark.parametrize(

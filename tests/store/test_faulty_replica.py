@@ -14,6 +14,7 @@ from tests.support.faulty_replica import FaultyReplica
 from tests.support.trainers import sign_as_admin
 from volary.client import store_client
 from volary.client.download import download_version
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, StallError, Transport
 from volary.codec.snapshot import describe_snapshot
 from volary.identity.certificates import REPLICA_DNS_NAME
@@ -307,10 +308,15 @@ async def test_admin_change_is_not_confirmed_while_only_etcd_has_a_quorum(cluste
     signed = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
     rollback = RollbackRequest(0, 1, sign_as_admin(cluster, RollbackApproval(0, 1)))
     request = {
-        "pin": Request("PUT", "/v1/pins/1", msgspec.json.encode(sign_as_admin(cluster, PinList(0, 1, (1,))))),
-        "unpin": Request("DELETE", "/v1/pins/1"),
-        "rollback": Request("POST", "/v1/rollbacks", msgspec.json.encode(rollback)),
-        "roster": Request("PUT", "/v1/roster", msgspec.json.encode(signed)),
+        "pin": Request(
+            "PUT",
+            "/v1/pins/1",
+            msgspec.json.encode(sign_as_admin(cluster, PinList(0, 1, (1,)))),
+            max_size=MAX_MESSAGE_SIZE,
+        ),
+        "unpin": Request("DELETE", "/v1/pins/1", max_size=MAX_MESSAGE_SIZE),
+        "rollback": Request("POST", "/v1/rollbacks", msgspec.json.encode(rollback), max_size=MAX_MESSAGE_SIZE),
+        "roster": Request("PUT", "/v1/roster", msgspec.json.encode(signed), max_size=MAX_MESSAGE_SIZE),
     }[change]
     context = create_client_context(cluster.consortium.credentials[cluster.admin_id])
     cluster.push_async_callback((transport := Transport(context, REPLICA_DNS_NAME)).aclose)
@@ -393,5 +399,7 @@ async def test_blob_that_no_version_names_does_not_use_the_disk_reserve(cluster)
     context = create_client_context(cluster.consortium.credentials[cluster.replica_ids[0]])
     cluster.push_async_callback((transport := Transport(context, REPLICA_DNS_NAME)).aclose)
     with contextlib.suppress(RefusalError):
-        await transport.send_request(cluster.urls[1], Request("POST", "/v1/peer/blobs", encode_object([blob])), 60)
+        await transport.send_request(
+            cluster.urls[1], Request("POST", "/v1/peer/blobs", encode_object([blob]), max_size=MAX_MESSAGE_SIZE), 60
+        )
     assert await replica.blobs.read_locally(blob.kind, blob.name) is None

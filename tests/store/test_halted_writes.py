@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Witness
@@ -48,7 +49,9 @@ async def test_every_writing_route_is_refused(halted_cluster):
     for route in routes:
         client = next(client for role, client in clients.items() if role in route.roles)
         with pytest.raises(UnavailableError, match=Reason.HALTED):
-            await client._call(Request(route.method, route.path.format(version=1, update_id="0" * 64)))
+            await client._call(
+                Request(route.method, route.path.format(version=1, update_id="0" * 64), max_size=MAX_MESSAGE_SIZE)
+            )
     assert replica.ledger.view.pins == (1,)
 
 

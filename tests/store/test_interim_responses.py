@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from volary.client import failover, transport
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, StallError
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
@@ -55,7 +56,7 @@ async def test_client_times_out_at_a_stuck_or_slow_replica(tmp_path, state, monk
         await client.poll_head()
         monkeypatch.setattr(cluster.replicas[0].outcomes, "find_outcome", lambda *_: asyncio.Future())
         with pytest.raises(UnavailableError) as error:
-            await client._call(Request("GET", f"/v1/updates/{'0' * 64}"))
+            await client._call(Request("GET", f"/v1/updates/{'0' * 64}", max_size=MAX_MESSAGE_SIZE))
         assert isinstance(error.value.__cause__, StallError)
 
 

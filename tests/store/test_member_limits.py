@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
 from tests.support.trainers import change_roster
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
@@ -49,11 +50,17 @@ async def test_malformed_requests_are_refused_as_such(cluster):
         "/v1/updates/%FF",
     ]
     requests = [
-        *((trainer, Request("GET", path)) for path in paths),
-        *((trainer, Request("PUT", f"{SUBMIT_PATH}&payload_size={size}")) for size in (-1, 2**64, 0.5)),
-        *((trainer, Request("POST", "/v1/witness", body)) for body in (NESTED_JSON, b"\xff", bytes(2**17))),
-        (AGGREGATOR_ID, Request("POST", "/v1/model-certificates", NESTED_JSON)),
-        (cluster.admin_id, Request("PUT", "/v1/roster", NESTED_JSON)),
+        *((trainer, Request("GET", path, max_size=MAX_MESSAGE_SIZE)) for path in paths),
+        *(
+            (trainer, Request("PUT", f"{SUBMIT_PATH}&payload_size={size}", max_size=MAX_MESSAGE_SIZE))
+            for size in (-1, 2**64, 0.5)
+        ),
+        *(
+            (trainer, Request("POST", "/v1/witness", body, max_size=MAX_MESSAGE_SIZE))
+            for body in (NESTED_JSON, b"\xff", bytes(2**17))
+        ),
+        (AGGREGATOR_ID, Request("POST", "/v1/model-certificates", NESTED_JSON, max_size=MAX_MESSAGE_SIZE)),
+        (cluster.admin_id, Request("PUT", "/v1/roster", NESTED_JSON, max_size=MAX_MESSAGE_SIZE)),
     ]
     reasons = [(request.path[:60], await send_request(cluster, member_id, request)) for member_id, request in requests]
     assert [(path, reason) for path, reason in reasons if reason is not Reason.BAD_REQUEST] == []
@@ -68,6 +75,6 @@ async def test_largest_parameters_still_commit(cluster):
 
 async def test_manifest_reads_are_limited_per_member(cluster, monkeypatch):
     monkeypatch.setattr("volary.store.api.objects.MANIFESTS_PER_SECOND", 1)
-    request = Request("GET", "/v1/manifests?first=0&last=1023")
+    request = Request("GET", "/v1/manifests?first=0&last=1023", max_size=MAX_MESSAGE_SIZE)
     reasons = [await send_request(cluster, name, request) for name in (OBSERVER_ID, OBSERVER_ID, AGGREGATOR_ID)]
     assert reasons == [None, Reason.RATE_LIMITED, None]

@@ -13,7 +13,7 @@ from tests.support.archiving import shorten_segments, wait_until_archived
 from tests.support.cluster import Cluster, wait_until
 from tests.support.mutations import ENDLESS, TRICKLING, LyingServer, list_mutations
 from volary.client.download import download_version
-from volary.client.responses import decode_json
+from volary.client.responses import MAX_MESSAGE_SIZE, decode_json
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
@@ -79,7 +79,9 @@ async def wait_for_peers(store):
 
 async def check_status(store):
     for path in ("/v1/status", "/metrics", "/v1/dashboard"):
-        body = await store.transport.send_request(store.cluster.urls[1], Request("GET", path), 60)
+        body = await store.transport.send_request(
+            store.cluster.urls[1], Request("GET", path, max_size=MAX_MESSAGE_SIZE), 60
+        )
         if path == "/v1/status":
             replicas = decode_json(body, Status).replicas
             assert [(item.member_id, item.url) for item in replicas] == list(

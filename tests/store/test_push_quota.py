@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.support.archiving import shorten_segments, wait_until_archived
 from tests.support.cluster import Cluster
 from tests.support.trainers import revoke_member, sign_as_admin
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.signatures import Signer
@@ -37,7 +38,12 @@ BLOB_SIZE = push_quota._MIN_CHARGE_BYTES
 async def is_push_accepted(cluster, kind, data):
     """Push to replica 0 with its own key, which the quota treats like a peer's."""
     transport = Transport(create_client_context(cluster.configs[0].credentials), REPLICA_DNS_NAME)
-    request = Request("POST", "/v1/peer/blobs", encode_object([Blob(kind, compute_hash(data), memoryview(data))]))
+    request = Request(
+        "POST",
+        "/v1/peer/blobs",
+        encode_object([Blob(kind, compute_hash(data), memoryview(data))]),
+        max_size=MAX_MESSAGE_SIZE,
+    )
     try:
         await transport.send_request(cluster.urls[0], request, 60)
     except RefusalError as error:

@@ -7,6 +7,7 @@ import pytest
 from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
 from volary.aggregator import recomputation
 from volary.client import store_client
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request
 from volary.protocol.blobs import UPDATE_BATCHES_PATH, BlobKind, verify_blob
 from volary.protocol.encoding import encode_object
@@ -81,7 +82,9 @@ async def test_one_member_has_few_batches_in_memory(cluster, monkeypatch):
     transport = (await cluster.connect(AGGREGATOR_ID))._transport
 
     def request_batch():
-        return transport.send_request(cluster.urls[0], Request("POST", UPDATE_BATCHES_PATH, encode_object([])), 60)
+        return transport.send_request(
+            cluster.urls[0], Request("POST", UPDATE_BATCHES_PATH, encode_object([]), max_size=MAX_MESSAGE_SIZE), 60
+        )
 
     held = asyncio.gather(*(request_batch() for _ in range(MAX_BATCHES_PER_MEMBER)))
     await wait_until(lambda: len(started_ids) == MAX_BATCHES_PER_MEMBER)

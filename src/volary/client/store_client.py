@@ -221,7 +221,8 @@ class StoreClient:
                 header.slice_root,
                 admissions.get_waited_seconds(),
             )
-            request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
+            path = f"/v1/updates/{update_id}?{encode_query(query)}"
+            request = Request("PUT", path, memoryview(payload)[offset:], max_size=MAX_MESSAGE_SIZE)
             request.server_fingerprints = self.replica_list.fingerprints
             request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
             request.body_offset = offset
@@ -257,7 +258,8 @@ class StoreClient:
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
         async def send_padding(url: str, padding_size: int) -> None:
-            request = Request("POST", "/v1/warm-up", bytes(padding_size), _SLOW_CALL_SECONDS if padding_size else 0.0)
+            wait_seconds = _SLOW_CALL_SECONDS if padding_size else 0.0
+            request = Request("POST", "/v1/warm-up", bytes(padding_size), wait_seconds, max_size=MAX_MESSAGE_SIZE)
             transport = self._storage_transport if url in self.storage.nodes.urls else self._transport
             await transport.send_request(url, request, self.replicas.get_abort_timeout())
 
@@ -276,7 +278,9 @@ class StoreClient:
 
     async def register_updates(self, registrations: list[Registration], rotation: int) -> list[RegistrationResult]:
         """For a storage node. The acknowledgements are not verified: their trainers do that."""
-        request = Request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
+        request = Request(
+            "POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0, max_size=MAX_MESSAGE_SIZE
+        )
 
         async def attempt(url: str, stall_timeout: float) -> list[RegistrationResult]:
             start_time = time.monotonic()
@@ -341,7 +345,9 @@ class StoreClient:
                 nonce=secrets.token_hex(16) if needs_nonce else "",
                 cached_head=compute_hash(cached_head.body) if cached_head else None,
             )
-            request = Request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
+            request = Request(
+                "GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout, max_size=MAX_MESSAGE_SIZE
+            )
             request.server_fingerprints = server_fingerprints
             await self._present_witness_if_due(url, stall_timeout)
             body = await self._transport.send_request(url, request, stall_timeout)
@@ -515,7 +521,7 @@ class StoreClient:
         """Return a quorum's statement that the version of `manifest` has the parameters with `model_hash`."""
         epoch, manifest_hash = (await self.poll_head()).head.epoch, compute_hash(encode_object(manifest))
         statement = ModelStatement(epoch, manifest.genesis_hash, manifest.version, manifest_hash, model_hash)
-        request = Request("POST", "/v1/model-certificates", msgspec.json.encode(statement))
+        request = Request("POST", "/v1/model-certificates", msgspec.json.encode(statement), max_size=MAX_MESSAGE_SIZE)
 
         async def attempt(url: str, stall_timeout: float) -> ModelCertificate:
             await self._trust.fetch_roster(url)
@@ -552,9 +558,8 @@ class StoreClient:
     async def _apply_roster(self, roster: Roster, signed: Signed) -> None:
         if superseded := self._trust.superseded_roster:
             with contextlib.suppress(RefusalError):
-                await self._call(
-                    Request("PUT", "/v1/lost-rosters", msgspec.json.encode(superseded), _SLOW_CALL_SECONDS)
-                )
+                path, body = "/v1/lost-rosters", msgspec.json.encode(superseded)
+                await self._call(Request("PUT", path, body, _SLOW_CALL_SECONDS, max_size=MAX_MESSAGE_SIZE))
             self._trust.superseded_roster = None
         self._roster_hash = compute_roster_hash(signed)
         if self.roster is not None and roster.number < min(self.roster.number, self.replica_list.roster_number):
@@ -593,7 +598,7 @@ class StoreClient:
 
     async def put_roster(self, signed: Signed) -> None:
         path = "/v1/roster?allows_update_loss=true" if self.allows_update_loss else "/v1/roster"
-        request = Request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        request = Request("PUT", path, msgspec.json.encode(signed), _SLOW_CALL_SECONDS, max_size=MAX_MESSAGE_SIZE)
         if self._trust.trusted is None:
             await self.get_roster()
         if self._trust.trusted is not None and self._trust.trusted.quorum.threshold == 1:
@@ -636,7 +641,8 @@ class StoreClient:
             except RefusalError as error:
                 if error.reason is not Reason.NOT_FOUND:  # The store is still being upgraded from release 0.8.0.
                     raise
-            return Request("PUT" if is_pinned else "DELETE", f"/v1/pins/{version}", body, _SLOW_CALL_SECONDS)
+            method = "PUT" if is_pinned else "DELETE"
+            return Request(method, f"/v1/pins/{version}", body, _SLOW_CALL_SECONDS, max_size=MAX_MESSAGE_SIZE)
 
         async def is_applied(state: StateStatement) -> bool:
             return version == 0 or (version in state.pins) == is_pinned
@@ -645,7 +651,7 @@ class StoreClient:
 
     async def send_evaluation_report(self, report: Signed) -> EvaluationReceipt:
         """A receipt is one replica's word, so a quorum must confirm each new alarm and the best version beside it."""
-        request = Request("POST", "/v1/evaluation", msgspec.json.encode(report))
+        request = Request("POST", "/v1/evaluation", msgspec.json.encode(report), max_size=MAX_MESSAGE_SIZE)
         receipt = await self._call_json(request, EvaluationReceipt)
         if receipt.alarms and (receipt.alarms, receipt.best_version) != self._confirmed_alarms:
             state = await self.get_state()
@@ -661,7 +667,8 @@ class StoreClient:
             return state.evaluation_reset_version >= head_version
 
         body = msgspec.json.encode(self._signer.sign(EvaluationReset(head_version), self.verifier.chain_id))
-        await self._apply_change(Request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
+        request = Request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS, max_size=MAX_MESSAGE_SIZE)
+        await self._apply_change(request, is_reset)
 
     async def get_version_updates(self, version: int) -> VersionUpdates:
         """Return the list as two replicas state it. No hash covers a redacted record."""
@@ -704,7 +711,8 @@ class StoreClient:
 
     async def put_verification_report(self, signed: Signed) -> None:
         """Return once two replicas hold `signed`, or a later report of its signer."""
-        request = Request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        body = msgspec.json.encode(signed)
+        request = Request("PUT", "/v1/verifications", body, _SLOW_CALL_SECONDS, max_size=MAX_MESSAGE_SIZE)
 
         async def attempt(url: str, stall_timeout: float) -> None:
             await self._transport.send_request(url, request, stall_timeout)
@@ -725,7 +733,8 @@ class StoreClient:
             await self.get_roster()
         approval = RollbackApproval(request.version, request.head_version)
         request = msgspec.structs.replace(request, approval=self._signer.sign(approval, self.verifier.chain_id))
-        message = Request("POST", "/v1/rollbacks", msgspec.json.encode(request), 4 * _SLOW_CALL_SECONDS)
+        body = msgspec.json.encode(request)
+        message = Request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS, max_size=MAX_MESSAGE_SIZE)
 
         async def attempt(url: str, stall_timeout: float) -> int:
             version = decode_json(await self._transport.send_request(url, message, stall_timeout), int)
@@ -757,7 +766,8 @@ class StoreClient:
 
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
-        await self._call(Request("POST", "/v1/witness", encode_witness(self.verifier, witness or self.witness)))
+        body = encode_witness(self.verifier, witness or self.witness)
+        await self._call(Request("POST", "/v1/witness", body, max_size=MAX_MESSAGE_SIZE))
 
     async def _call(self, request: Request) -> bytes:
         return await self.replicas.call_any(
@@ -848,7 +858,8 @@ class StoreClient:
 
     async def _send_witness(self, url: str, stall_timeout: float) -> None:
         if self.witness.head or self.witness.acknowledgement:
-            request = Request("POST", "/v1/witness", encode_witness(self.verifier, self.witness))
+            body = encode_witness(self.verifier, self.witness)
+            request = Request("POST", "/v1/witness", body, max_size=MAX_MESSAGE_SIZE)
             await self._transport.send_request(url, request, stall_timeout)
 
     async def _report_fork(self, url: str, stall_timeout: float) -> None:

@@ -8,7 +8,7 @@ import ssl
 import struct
 import time
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from urllib.parse import quote
 
 import msgspec
@@ -61,8 +61,8 @@ class Request:
     """How long the server may hold the request before the stall timeout starts."""
     received: bytearray | None = None
     """The part of the response body that earlier attempts received. The request resumes after it and extends it."""
-    max_size: int = MAX_MESSAGE_SIZE
-    """Of the response body. A request for anything that grows with the store or the model states its own."""
+    max_size: int = field(kw_only=True)
+    """Of the response body."""
     server_fingerprints: Collection[str] = ()
     """Unless it is empty, the request is sent only to a server with one of these certificates."""
     progress_path: str | None = None
@@ -252,7 +252,7 @@ class Transport:
 
     async def _poll_progress(self, url: str, request: Request, watchdog: _Watchdog, stall_timeout: float) -> None:
         assert request.progress_path is not None
-        poll = Request("GET", request.progress_path)
+        poll = Request("GET", request.progress_path, max_size=MAX_MESSAGE_SIZE)
         current_meter.set(TransferMeter())
         while True:
             await asyncio.sleep(_PROGRESS_POLL_SECONDS)

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 
 from volary.client.failover import ReplicaSet
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.transport import Request, Transport
 from volary.protocol.errors import VolaryError
 from volary.protocol.messages import MAX_WARM_UP_BYTES
@@ -63,5 +64,9 @@ class UploadPath:
     async def _send_padding(self, url: str, size: int) -> float:
         """Return the duration of the request."""
         start_time = time.monotonic()
-        await self.send_request(url, Request("POST", "/v1/warm-up", bytes(size)), self._replicas.get_abort_timeout())
+        await self.send_request(
+            url,
+            Request("POST", "/v1/warm-up", bytes(size), max_size=MAX_MESSAGE_SIZE),
+            self._replicas.get_abort_timeout(),
+        )
         return time.monotonic() - start_time

@@ -81,9 +81,10 @@ class NodeCalls:
         if (member := self._get_members().get(node_id)) is None:
             raise UnavailableError(f"{node_id} is not a storage node in the roster")
         url = self._urls.get(node_id) or str(member.url)
-        request = Request("POST", path, append_object(bytearray(), message), server_fingerprints=member.fingerprints)
+        data = append_object(bytearray(), message)
+        request = Request("POST", path, data, max_size=max_size, server_fingerprints=member.fingerprints)
         reader = InterimReader(response_type, on_interim_answer) if on_interim_answer else None
-        request.max_size, request.on_partial_body = max_size, reader.read_answers if reader else None
+        request.on_partial_body = reader.read_answers if reader else None
         start_time = time.monotonic()
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):

@@ -12,6 +12,7 @@ import numpy as np
 
 from volary.client.download import fetch_genesis
 from volary.client.heads import VerifiedHead
+from volary.client.responses import MAX_MESSAGE_SIZE
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport
 from volary.codec.layout import Layout
@@ -111,7 +112,13 @@ class _DishonestTrainer:
         async def send_request(url: str) -> None:
             try:
                 await self._transports[self._server_names[url]].send_request(
-                    url, Request("PUT", _format_path(self._signer, update_id, header, payload), payload)
+                    url,
+                    Request(
+                        "PUT",
+                        _format_path(self._signer, update_id, header, payload),
+                        payload,
+                        max_size=MAX_MESSAGE_SIZE,
+                    ),
                 )
             except RefusalError as error:
                 self._history.record_event(RefusalEvent(self._member_id, update_id, error.reason))
@@ -154,7 +161,7 @@ class _DishonestTrainer:
         )
         await self._send_update(*self._create_update(sequence, version + 10**6), is_invalid=True)
         witness = Witness(self._signer.sign(Head(head.head.epoch, version + 10**6, header.payload_hash)))
-        request = Request("POST", "/v1/witness", msgspec.json.encode(witness))
+        request = Request("POST", "/v1/witness", msgspec.json.encode(witness), max_size=MAX_MESSAGE_SIZE)
         with contextlib.suppress(RefusalError, UnavailableError):
             await self._transports[REPLICA_DNS_NAME].send_request(self._rng.choice(self._config.replica_urls), request)
 
