@@ -16,7 +16,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
-from volary.trainer.torch_columns import InputColumns
+from volary.trainer.torch_columns import InputColumns, create_columns
 from volary.trainer.torch_hashes import CoarseHasher, hash_records
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
 from volary.trainer.torch_support import CategoryGuard
@@ -460,7 +460,9 @@ def list_released_columns(model, compute_loss=None, is_announced=False, name="ta
     return np.flatnonzero(table[:, : RARE + 1].any(0)).tolist()
 
 
-@pytest.mark.parametrize("encoding", ["plain", "standardized", "dropout", "joined", "joined dropout"])
+@pytest.mark.parametrize(
+    "encoding", ["plain", "standardized", "dropout", "joined", "joined dropout", "joined standardized"]
+)
 def test_one_hot_linear_layer_is_guarded(encoding, caplog):
     assert list_released_columns(OneHotNetwork(encoding)) == SUPPORTED_ROWS and not caplog.text
     assert list_released_columns(mark_public(OneHotNetwork(encoding))) == list(range(RARE + 1))
@@ -513,6 +515,15 @@ def test_compiled_one_hot_linear_layer_is_guarded(encoding):
     assert list_released_columns(model, create_loss(compiled)) == SUPPORTED_ROWS
 
 
+@pytest.mark.xfail(torch.__version__ < "2.6", strict=True, raises=AssertionError, reason="it cannot run uncompiled")
+def test_one_hot_linear_layer_is_guarded_after_the_compile_method():
+    torch.compiler.reset()
+    (model := OneHotNetwork("plain")).compile(backend="aot_eager", fullgraph=True)
+    compiled_call = model._compiled_call_impl
+    assert list_released_columns(model) == SUPPORTED_ROWS
+    assert model._compiled_call_impl is compiled_call
+
+
 def test_first_update_of_a_compiled_one_hot_linear_layer_has_no_column(caplog):
     torch.compiler.reset()
     compiled = torch.compile(model := OneHotNetwork("plain"), backend="aot_eager", fullgraph=True)
@@ -563,9 +574,8 @@ def test_one_hot_linear_layer_of_a_copy_is_guarded():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the columns do not count as indicators")
-@pytest.mark.parametrize("encoding", ["joined standardized", "standardized dropout"])
-def test_one_hot_linear_layer_with_two_transformations_is_guarded(encoding):
-    assert list_released_columns(OneHotNetwork(encoding)) == SUPPORTED_ROWS
+def test_one_hot_linear_layer_with_two_transformations_is_guarded():
+    assert list_released_columns(OneHotNetwork("standardized dropout")) == SUPPORTED_ROWS
 
 
 PARAMETRIZATIONS = {
@@ -756,6 +766,15 @@ def test_linear_layers_without_rare_inputs_need_no_labels_and_no_hook(has_flags,
         assert not nn.modules.module._global_forward_hooks
         guard.withhold_rows({"weight": model[0].weight}, update := {"weight": np.ones((64, 6), np.float32)})
     assert update["weight"].all() and not caplog.text
+
+
+@pytest.mark.parametrize("activation", [nn.ReLU(), nn.ReLU6(), nn.ELU(), nn.Identity()])
+def test_embeddings_of_flags_and_rarely_active_units_are_no_indicators(activation):
+    torch.manual_seed(0)
+    flags = (torch.rand(256, 8) < 0.005).long() + 2 * torch.arange(8)
+    units = activation(100 * (torch.randn(256, 64) - 2.7))
+    inputs = torch.cat([nn.Embedding(16, 8)(flags).flatten(1), units], 1)
+    assert create_columns(inputs) is None
 
 
 def test_small_table_that_a_batch_mostly_reads_is_guarded():
@@ -1066,6 +1085,7 @@ def test_wrapped_forward_method_with_a_closure_can_be_scripted():
         torch.testing.assert_close(torch.jit.script(model)(features), model(features))
 
 
+@pytest.mark.filterwarnings("ignore:You are using `torch.load`:FutureWarning")  # From `pickle.loads` of PyTorch 2.4.
 def test_guarded_module_can_be_scripted_traced_transformed_and_copied():
     model, features = Network(), create_batch()[0]
     with open_guard(model.eval()):

@@ -122,6 +122,12 @@ class BatchObserver:
                 self._wrappers.enter_context(_wrap_forward(module))
         return True
 
+    def wrap_compiled_calls(self, root: torch.nn.Module) -> None:
+        """Until `close`, observe the calls after `Module.compile`, which compiles the hook too."""
+        for module in root.modules():
+            if not isinstance(vars(module).get("_compiled_call_impl"), _ObservedCall | None):
+                self._wrappers.enter_context(_wrap_compiled_call(module))
+
     def announce_batch(
         self,
         function: Callable[..., Any],
@@ -272,6 +278,29 @@ def _wrap_forward(module: torch.nn.Module) -> Iterator[None]:
             del attributes["forward"]
             if previous is not None:
                 attributes["forward"] = previous
+
+
+@dataclass(eq=False)
+class _ObservedCall:
+    module: torch.nn.Module
+    function: Callable[..., Any]
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        output = self.function(*arguments, **keywords)
+        _dispatch_call(self.module, arguments, keywords, output)
+        return output
+
+
+@contextlib.contextmanager
+def _wrap_compiled_call(module: torch.nn.Module) -> Iterator[None]:
+    """A copy or a pickle of `module` omits that attribute."""
+    attributes = vars(module)
+    attributes["_compiled_call_impl"] = wrapper = _ObservedCall(module, attributes["_compiled_call_impl"])
+    try:
+        yield
+    finally:
+        if attributes["_compiled_call_impl"] is wrapper:
+            attributes["_compiled_call_impl"] = wrapper.function
 
 
 def _find_observer(module: torch.nn.Module) -> BatchObserver | None:

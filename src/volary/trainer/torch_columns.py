@@ -15,6 +15,7 @@ from volary.privacy.support import FREQUENT_SHARE
 
 MIN_DENSE_RECORD_COUNT = 1000
 _MAX_DROPOUT_SCALE = 2
+_PRODUCT_TOLERANCE = 2e-3
 _MIN_INDICATOR_RATIO = 0.99
 """Of the mean and the largest deviation from the baseline. It is 1 for an indicator, except for rounding."""
 
@@ -118,14 +119,18 @@ def follows_linear_layer(root: torch.nn.Module, layer: torch.nn.Linear) -> bool:
 
 
 def _has_joined_indicator(inputs: torch.Tensor) -> bool:
-    """Return whether a column of zeros and ones was joined to the output of trained layers, perhaps before dropout.
+    """Return whether one-hot columns were joined to the output of trained layers.
 
-    A unit that one record activates also has two values, but two units do not have the same ones.
+    A unit that one record activates also has two values. But dropout gives two columns the same ones, and those of a
+    standardized column have the product -1.
     """
     values = _flatten_inputs(inputs)
-    peaks = values.amax(0)
-    peaks = peaks[((values == 0) | (values == peaks)).all(0) & (peaks >= 1) & (peaks <= _MAX_DROPOUT_SCALE)]
-    return bool((peaks == 1).any()) or len(set(peaks.tolist())) < len(peaks)
+    minima, maxima = values.amin(0), values.amax(0)
+    has_two_values = ((values == minima) | (values == maxima)).all(0)
+    is_scaled = ((values == 0) | (values == maxima)).all(0) & (maxima >= 1) & (maxima <= _MAX_DROPOUT_SCALE)
+    peaks = maxima[is_scaled].tolist()
+    is_standardized = has_two_values & (minima > -1) & ((minima * maxima + 1).abs() < _PRODUCT_TOLERANCE)
+    return 1 in peaks or len(set(peaks)) < len(peaks) or int(is_standardized.sum()) > 1
 
 
 def _list_read_columns(inputs: torch.Tensor) -> torch.Tensor:

@@ -300,6 +300,7 @@ class CategoryGuard:
         if is_read.any() and not is_read.all() and not follows_linear_layer(self._module, layer):
             self._unobserved_layers.setdefault(layer, self._gradient_counts[id(weight)])
             self.observer.watch_tensors([weight])
+            self.observer.wrap_compiled_calls(self._module)
 
     def _classify_layers(self) -> None:
         self.observer.flush_announcement()
