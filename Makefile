@@ -41,12 +41,13 @@ test-integration test-simulation: test-%: .venv/installed-for-tests test-tools
 
 # The same tests, in a second environment that has each dependency at the minimum version in pyproject.toml.
 # Opacus and Hugging Face need a later PyTorch than that, so the files that import them are omitted.
+# A later pyparsing warns about that matplotlib, and warnings fail tests.
 test-minimum-versions: export PATH := $(CURDIR)/.tools/minimum/bin:$(PATH)
 test-minimum-versions: test-tools
 	rm -rf .tools/minimum
 	$(PYTHON) -m venv .tools/minimum
 	python scripts/list-minimum-versions.py > .tools/minimum/requirements.txt
-	python -m pip install --quiet --requirement .tools/minimum/requirements.txt --editable '.[dev]'
+	python -m pip install --quiet --requirement .tools/minimum/requirements.txt --editable '.[dev]' 'pyparsing<3.3'
 	$(PYTEST) --ignore tests/privacy/test_private_trainer.py --ignore tests/privacy/test_private_work.py
 
 lock: .venv/installed-for-tests
