@@ -28,7 +28,7 @@ The minute from 440 s merged 164 updates a second, against 209 in the minute bef
 
 **The run exited with 1, because of the placement of the trainers.** At the rollback, the kernel ended 44 trainers on the 24 machines that had 15 each. A trainer takes 0.85 GB while it reads earlier versions through
 [undo logs](evaluation-cost.md), and the documents allowed 1.1 GB. A rollback turns those versions into files, and the next evaluation loads two whole tables, at every trainer at once: the peak was 1.48 GB, as in release 0.8.0 at every evaluation.
-The documents now give that figure. Closing the undo logs instead of copying them would save one of the three copies at the price of rebuilding each reference, and was not built.
+That was [fixed afterwards](bugs/rollback-raised-the-memory.md).
 
 **One aggregator verified only 108 of 303 versions,** at a quarter of one core, so the audit exited with 3. It waited for round trips, not for its link.
 
