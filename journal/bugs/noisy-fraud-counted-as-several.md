@@ -20,3 +20,6 @@
 **Cost.** A loop that draws each fraud under three times needs more frauds for a category if all their integer inputs are equal, and never sends it if their numbers are nearly equal too. Its step of 256 records takes about 0.4 ms more, on a loaded core.
 
 **Tests.** `test_fraud_with_noisy_features_counts_once` and `test_similar_frauds_count_separately_once_their_draws_are_equal`.
+
+**Later.** An independent tester of the clients (a model) showed 20 of 20 single frauds with batches of 8, which never set the scale. The first 16 records now set it across batches. Features with three dimensions (20 of 20) and log-normal ones (13 of 20 at a tenth of the
+standard deviation) still leak. Wider cells for those would merge more distinct frauds in the first epoch. `test_noisy_fraud_counts_once_in_small_batches_and_in_sequences` and `test_noisy_fraud_with_skewed_features_counts_once` show all three.

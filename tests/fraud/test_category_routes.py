@@ -173,9 +173,10 @@ def test_successor_inherits_the_category_settings_or_adopts_a_format(tmp_path):
     assert all(compute_category_key(text, successor) == compute_category_key(text, predecessor) for text in "tfTF")
 
 
-@pytest.mark.parametrize("decimal_type", [pa.decimal32, pa.decimal64])
-def test_narrow_decimals_are_categories_and_labels(tmp_path, decimal_type):
-    values = pa.array([1, 0], decimal_type(4, 2))
+@pytest.mark.skipif(not hasattr(pa, "decimal32"), reason="pyarrow 18 has no narrow decimals")
+@pytest.mark.parametrize("type_name", ["decimal32", "decimal64"])
+def test_narrow_decimals_are_categories_and_labels(tmp_path, type_name):
+    values = pa.array([1, 0], getattr(pa, type_name)(4, 2))
     pyarrow.parquet.write_table(pa.table({"code": values, "is_fraud": values}), tmp_path / "narrow.parquet")
     dataset = read_dataset(tmp_path / "narrow.parquet", create_schema())
     assert dataset.labels.tolist() == [True, False]

@@ -16,9 +16,11 @@ from tests.support.frameworks import run_store
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, roll_back
 from volary import InputError, Trainer
 from volary.codec.layout import Layout
+from volary.evaluation.holdout import Holdout
 from volary.integrations import flower
 from volary.integrations.flower_arrays import ClientParameters
 from volary.integrations.flower_tables import TorchClientParameters
+from volary.trainer.array_support import GuardedArrayParameters
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public
 from volary.trainer.state import StateDirectory
@@ -627,3 +629,28 @@ def test_flat_vector_of_a_flower_client_must_omit_private_tensors(has_private_la
     vector = nn.utils.parameters_to_vector((module if has_private_layer else module[0]).parameters()).detach().numpy()
     with pytest.raises(InputError, match="private tensor") if has_private_layer else contextlib.nullcontext():
         assert not TorchClientParameters({"00000": vector}, [module]).find_local_indices([vector])
+
+
+@pytest.mark.parametrize("shared_rows", [[0], [1], [0, 1]])
+def test_numpy_table_is_found_although_every_record_reads_some_rows(shared_rows):
+    parameters = GuardedArrayParameters(tensors := {"weights": np.ones(400, np.float32)})
+    weights, merchants = tensors["weights"], np.arange(2, 400)[:, None]
+    parameters.has_categories = True
+    parameters.probe_tables(
+        Holdout(merchants, merchants[:, 0] < 20, lambda rows: weights[shared_rows].sum() + weights[rows[:, 0]])
+    )
+    with pytest.raises(InputError, match="set_supported_rows"):
+        parameters.filter_update(Layout.from_tensors(tensors), np.ones(400, np.float32))
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+@pytest.mark.parametrize("is_one_hot", [False, True])
+def test_flower_client_with_an_unknown_module_is_refused_or_warned(is_one_hot, is_private, caplog):
+    module = nn.Sequential(nn.Linear(ROW_COUNT, 2), mark_private(nn.Linear(2, 1)) if is_private else nn.Linear(2, 1))
+    tensors = {f"{index:05}": tensor.numpy() for index, tensor in enumerate(module.state_dict().values())}
+    parameters, layout = TorchClientParameters(tensors, []), Layout.from_tensors(tensors)
+    with parameters.observe_training():
+        module(functional.one_hot(MERCHANTS).float() if is_one_hot else torch.randn(64, ROW_COUNT)).sum().backward()
+        with pytest.raises(InputError, match=r"private layer.*`module`") if is_private else contextlib.nullcontext():
+            parameters.filter_update(layout, np.ones(layout.size, np.float32))
+    assert ("every column" in caplog.text) == is_one_hot

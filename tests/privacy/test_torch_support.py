@@ -15,6 +15,7 @@ from torch.utils.checkpoint import checkpoint
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_merged_values
 from volary import InputError
+from volary.trainer import torch_columns
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
 from volary.trainer.torch_columns import InputColumns, create_columns
 from volary.trainer.torch_hashes import CoarseHasher, hash_records
@@ -842,13 +843,23 @@ def test_fraud_as_class_zero_is_refused_in_balanced_records():
         balance.check_classes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no batch gives the features a scale")
-@pytest.mark.parametrize(("batch_size", "shape"), [(8, (1,)), (64, (1, 1))])
+NO_SCALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a matrix has a scale")
+
+
+@pytest.mark.parametrize(("batch_size", "shape"), [(8, (1,)), pytest.param(64, (1, 1), marks=NO_SCALE)])
 def test_noisy_fraud_counts_once_in_small_batches_and_in_sequences(batch_size, shape):
     torch.manual_seed(0)
     hasher, features = CoarseHasher(), torch.randn(batch_size, *shape)
     hashes = {int(hasher.hash_records([features + 1e-3 * torch.randn_like(features)])[0]) for _ in range(20)}
     assert len(hashes) < MIN_FRAUD_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell scales with the mean absolute deviation")
+def test_noisy_fraud_with_skewed_features_counts_once():
+    torch.manual_seed(0)
+    hasher, features = CoarseHasher(), (2.5 * torch.randn(4096, 8)).exp()
+    hasher.hash_records([features := features / features.std(0)])
+    assert len(hasher.hash_records([features[0] + 0.1 * torch.randn(200, 8)]).unique()) < MIN_FRAUD_COUNT
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any two gradients fit cross-entropy")
@@ -862,13 +873,118 @@ def test_loop_with_batches_of_two_records_trains_the_table():
     assert update["t"][COMPROMISED].all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each column then has over two values")
-def test_standardized_column_stays_an_indicator_after_its_scale_changes():
-    inputs = torch.arange(1000)[:, None].eq(0).float()
-    columns = InputColumns(inputs - 0.01)
-    for mean in (0.01, 0.02):
-        columns.add_inputs(inputs - mean, True)
+def train_on_columns(guard, layer, rows=slice(None), mean=0.0):
+    """Return the released columns of the first merchants. The last input is the amount."""
+    (amounts, merchants), labels = create_batch()
+    features = torch.cat([encode_merchants(merchants) - mean, amounts[:, None]], 1)
+    functional.binary_cross_entropy_with_logits(layer(features[rows])[:, 0], labels[rows]).backward()
+    guard.withhold_rows({"t": layer.weight}, update := {"t": np.ones((1, ROW_COUNT + 1), np.float32)})
+    assert update["t"][0, -1]
+    return np.flatnonzero(update["t"][0, : RARE + 1]).tolist()
+
+
+def test_one_hot_layer_stays_guarded_after_its_scale_changes(caplog):
+    def compute_update(mean):
+        features = torch.cat([functional.one_hot(merchants, 20) - mean, amounts[:, None]], 1)
+        functional.binary_cross_entropy_with_logits(layer(features)[:, 0], labels).backward()
+        guard.withhold_rows({"t": layer.weight}, update := {"t": np.ones((1, 21), np.float32)})
+        return np.flatnonzero(update["t"]).tolist()
+
+    (amounts, merchants), labels = create_batch()
+    merchants[:16] = torch.arange(4, 20)
+    with open_guard(layer := nn.Linear(21, 1)) as guard:
+        for index in range(8):
+            for _ in range(4):
+                assert set(columns := compute_update(0.01 * (1 + index))) <= {*SUPPORTED_ROWS, 20}
+    assert columns == [*SUPPORTED_ROWS, 20] and caplog.text.count("scale") == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no update has recorded the indicators")
+def test_one_hot_layer_stays_guarded_if_its_scale_changes_before_the_first_update():
+    columns = InputColumns(inputs := torch.eye(200) - 0.01)
+    for shift in (0, 0.01):
+        columns.add_inputs(inputs - shift, True)
+    columns.follow_scale()
     assert columns.find_indicators().all()
+
+
+@pytest.mark.parametrize(("record_count", "mean"), [(12, 0.0), (64, 0.0), (64, 0.1)])
+def test_update_after_too_few_records_for_a_rare_category_omits_the_columns_with_few_reads(record_count, mean):
+    with open_guard(layer := nn.Linear(ROW_COUNT + 1, 1)) as guard:
+        columns = train_on_columns(guard, layer, [*range(record_count - 2), 2000, 2020], mean)
+    assert COMPROMISED not in columns and FEW_FRAUDS not in columns
+
+
+def test_standardized_column_that_only_another_rank_has_is_omitted(monkeypatch):
+    monkeypatch.setattr(torch_columns, "is_distributed", lambda: True)
+    with open_guard(layer := nn.Linear(ROW_COUNT + 1, 1)) as guard:
+        for _ in range(4):
+            columns = train_on_columns(guard, layer, slice(-1), 0.1)
+    assert columns == SUPPORTED_ROWS
+
+
+class NumericNetwork(nn.Module):
+    def __init__(self, kind):
+        super().__init__()
+        torch.manual_seed(0)
+        self.kind, self.table = kind, nn.Embedding(ROW_COUNT, 1)
+        self.bins, self.scale = nn.Embedding(30 * 16, 1), nn.Parameter(torch.ones(30))
+
+    def forward(self, numbers, merchants):
+        if self.kind == "bins":
+            numbers = self.bins((16 * numbers).long() + 16 * torch.arange(30))[..., 0]
+        elif self.kind == "scale":
+            numbers = numbers * self.scale
+        else:
+            numbers = numbers * self.table.weight.mean()
+        return numbers.mean(1) + self.table(merchants)[:, 0]
+
+
+@pytest.mark.parametrize("kind", ["bins", "scale", "mean"])
+def test_each_number_may_read_a_row_but_no_record_the_whole_embedding(kind):
+    model, ((_, merchants), labels) = NumericNetwork(kind), create_batch()
+    numbers = torch.rand(len(labels), 30)
+    if kind == "scale":
+        numbers[:, 8:] *= torch.rand(len(labels), 22) < 0.005
+    with open_guard(model) as guard, expect_error(kind == "mean", "more of its rows"):
+        for _ in range(6):
+            create_loss(model)((numbers, merchants), labels).backward()
+            tensors = {name: tensor for name, tensor in model.named_parameters() if tensor.grad is not None}
+            guard.withhold_rows(tensors, update := {key: np.ones(t.shape, np.float32) for key, t in tensors.items()})
+        assert np.flatnonzero(update["table.weight"]).tolist() == SUPPORTED_ROWS
+        assert update["bins.weight"].all() if kind == "bins" else update["scale"][:8].all()
+
+
+@pytest.mark.parametrize(("shape", "is_refused"), [((8,), False), ((1, 8), False), ((8, 2), True), ((600,), True)])
+def test_running_statistic_in_a_frozen_parameter_is_no_table(shape, is_refused):
+    (model := nn.Module()).mean = nn.Parameter(torch.zeros(shape), requires_grad=False)
+    with open_guard(model) as guard, expect_error(is_refused, "without a gradient"):
+        guard.withhold_rows({"mean": model.mean}, update := {"mean": np.ones(shape, np.float32)})
+        assert update["mean"].all()
+
+
+@pytest.mark.parametrize(("fraud_count", "is_refused"), [(22, False), (26, False), (31, True)])
+def test_first_batch_of_a_balanced_sampler_may_have_more_frauds_by_chance(fraud_count, is_refused):
+    (balance := ClassBalance()).add_batch(np.repeat([-1.0, 1.0], [fraud_count, 32 - fraud_count]), np.arange(32), False)
+    with pytest.raises(UnknownLabelsError) if is_refused else contextlib.nullcontext():
+        balance.check_classes()
+
+
+SHARED_GROUPS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group counts for one member")
+
+
+@pytest.mark.parametrize("row", [COMPROMISED, pytest.param(COMMON, marks=SHARED_GROUPS)])
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_each_member_of_an_ensemble_has_the_supported_rows(is_announced, row):
+    model, (features, labels) = nn.ModuleList(Network() for _ in range(3)), create_batch()
+    tensors = {str(index): member.table.weight for index, member in enumerate(model)}
+    with open_guard(model) as guard:
+        for _ in range(8):
+            if is_announced:
+                guard.observer.announce_batch(model, features, features, labels)
+            sum(create_loss(member)(features, labels) for member in model).backward()
+            guard.withhold_rows(tensors, update := {name: np.ones((ROW_COUNT, 2), np.float32) for name in tensors})
+    assert all(values[row].all() and not values[FEW_FRAUDS:].any() for values in update.values())
 
 
 NORMALIZED_COLUMNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch has other values")

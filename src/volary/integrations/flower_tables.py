@@ -1,6 +1,7 @@
 """Category support for a Flower client that trains PyTorch modules, whose tensors it exchanges as unnamed arrays."""
 
 import contextlib
+import logging
 import math
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -15,12 +16,16 @@ from volary.codec.layout import FloatArray, Layout
 from volary.integrations.flower_arrays import ClientParameters
 from volary.protocol.errors import InputError
 from volary.trainer.pytorch import convert_to_array
-from volary.trainer.torch_batches import is_eager
+from volary.trainer.torch_batches import is_eager, is_splittable
+from volary.trainer.torch_columns import create_columns
 from volary.trainer.torch_hooks import track_optimizers
-from volary.trainer.torch_modules import PUBLIC_ATTRIBUTE, find_tensors
+from volary.trainer.torch_modules import PRIVATE_ATTRIBUTE, PUBLIC_ATTRIBUTE, find_tensors
 from volary.trainer.torch_optimizers import OptimizerTracker
 from volary.trainer.torch_support import CategoryGuard, is_dense_parameter
 
+logger = logging.getLogger(__name__)
+
+_MODULE_ADVICE = "make its module an attribute of the client, or pass it to run_client as `module`"
 _LABEL_ADVICE = (
     "Call the module itself in `fit`, with cross-entropy on one score and the label 1 for fraud, or pass"
     " `supported_rows` to run_client"
@@ -43,6 +48,9 @@ class TorchClientParameters(ClientParameters):
         self._other_shapes: set[tuple[int, ...]] = set()
         self._embedding_shapes: set[tuple[int, ...]] = set()
         """The three sets have the shapes of the parameters of all layers that `fit` has called."""
+        self._private_shapes: set[frozenset[tuple[int, ...]]] = set()
+        """For each private module that `fit` has called."""
+        self._inspected_shapes: set[tuple[int, ...]] = set()
         self._compare_values()
 
     @contextlib.contextmanager
@@ -114,6 +122,9 @@ class TorchClientParameters(ClientParameters):
         for name in foreign_names:
             if self.tensor_shapes[name] in self._embedding_shapes and name not in self._is_supported:
                 raise InputError(f"`fit` trains an embedding layer of an unknown module: {self._describe_remedy(name)}")
+        foreign_shapes = {self.tensor_shapes[name] for name in foreign_names}
+        if any(shapes <= foreign_shapes for shapes in self._private_shapes):
+            raise InputError(f"the arrays have the shapes of a private layer that `fit` trains: {_MODULE_ADVICE}")
         self._compare_values()
         self._guard.withhold_rows(dict(self._match_tensors(update)), update)
         self._check_packed_tables(foreign_names)
@@ -174,14 +185,31 @@ class TorchClientParameters(ClientParameters):
                     positions.update(zip(self.tensor_shapes, map(id, tensors), strict=True))
         return positions
 
-    def _record_shapes(self, module: torch.nn.Module, _: object) -> None:
+    def _record_shapes(self, module: torch.nn.Module, arguments: Sequence[Any]) -> None:
         if not (is_eager() and torch.is_grad_enabled()):
             return
+        if hasattr(module, PRIVATE_ATTRIBUTE) and (shapes := frozenset(tuple(t.shape) for t in module.parameters())):
+            self._private_shapes.add(shapes)
+        if isinstance(module, torch.nn.Linear) and arguments:
+            self._inspect_unknown_layer(module, arguments[0])
         for name, tensor in module.named_parameters(recurse=False):
             is_dense = is_dense_parameter(module, name) or hasattr(module, PUBLIC_ATTRIBUTE)
             (self._dense_shapes if is_dense else self._other_shapes).add(shape := tuple(tensor.shape))
             if isinstance(module, torch.nn.Embedding | torch.nn.EmbeddingBag) and tensor.requires_grad and not is_dense:
                 self._embedding_shapes.add(shape)
+
+    def _inspect_unknown_layer(self, layer: torch.nn.Linear, inputs: torch.Tensor) -> None:
+        """Only the first call of each shape counts, since `fit` may create its layers again."""
+        if (shape := (layer.out_features, layer.in_features)) in self._inspected_shapes:
+            return
+        self._inspected_shapes.add(shape)
+        names = [name for name in self._find_names([torch.empty(shape, device="meta")]) if not self._candidates[name]]
+        if names and is_splittable(inputs) and inputs.numel() and (columns := create_columns(inputs)) is not None:
+            columns.add_inputs(inputs, layer.training)
+            if columns.has_rare_category() or columns.find_undecided_indicators().any():
+                logger.warning(
+                    "updates have every column of array %r, whose inputs are one-hot: %s", names[0], _MODULE_ADVICE
+                )
 
 
 def _has_values(tensor: torch.Tensor, values: FloatArray) -> bool:

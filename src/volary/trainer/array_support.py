@@ -4,6 +4,7 @@ Invariant: once the loop has shown categories, an update has a row of a table on
 """
 
 import contextlib
+import itertools
 import logging
 from collections.abc import Mapping
 from typing import Any
@@ -62,8 +63,10 @@ class GuardedArrayParameters(ArrayParameters):
             if holdout.is_categorical.any() and name not in known_names and shape[:1] >= (_MIN_PROBED_ROW_COUNT,):
                 self._is_looked_up[name] = False
                 with contextlib.suppress(ArithmeticError, AssertionError, ValueError):  # The model may refuse NaN.
-                    first, second = find_nan_scores(name, 0), find_nan_scores(name, 1)
-                    self._is_looked_up[name] = bool((first & ~second).any() and (second & ~first).any())
+                    # Every record may read some rows, such as an intercept or that of the padding.
+                    masks = [find_nan_scores(name, first_row) for first_row in range(_PROBED_ROW_STEP)]
+                    pairs = itertools.combinations(masks, 2)
+                    self._is_looked_up[name] = any((a & ~b).any() and (b & ~a).any() for a, b in pairs)
 
     def _list_table_names(self) -> list[str]:
         return [

@@ -14,7 +14,6 @@ from typing import Any, Self, TypeVar
 
 import numpy as np
 import torch
-import torch.distributed as dist
 from numpy.typing import NDArray
 
 from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
@@ -39,6 +38,7 @@ from volary.trainer.torch_modules import (
     describe_memory,
     find_distributed_wrapper,
     find_tensors,
+    is_distributed,
     remove_distributed_wrapper,
     remove_wrapper_names,
     remove_wrappers,
@@ -344,10 +344,6 @@ class TorchTrainer(Trainer):
         if self._guard.is_observing:
             self._guard.observer.announce_batch(self._score or remove_wrappers(self._module), parts, tensors, labels)
         return tensors if isinstance(features, tuple) else tensors[0]
-
-
-def is_distributed() -> bool:
-    return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
 
 
 def list_tensors(features: Any) -> tuple[torch.Tensor, ...]:

@@ -96,6 +96,8 @@ class BatchObserver:
         """The calls whose graphs await a backward pass."""
         self._announced_batch: ObservedBatch | None = None
         self._announcements: deque[_Announcement] = deque(maxlen=_PREFETCHED_BATCH_COUNT)
+        self._announced_functions: set[int] = set()
+        """By `id`: the modules whose calls have used the last announcement."""
         self._last_function: Callable[..., Any] | None = None
         self._wrappers = contextlib.ExitStack()
         self.coarse_hasher: CoarseHasher | None = CoarseHasher()
@@ -139,6 +141,7 @@ class BatchObserver:
         self.flush_announcement()
         if _needs_other_ranks(function) or not all(map(is_splittable, inputs)):
             return
+        self._announced_functions.clear()
         self._announced_batch = batch = self._create_batch(function, tuple(inputs), {}, features)
         batch.signs, batch.is_announced = _convert_to_signs(labels), True
         input_hashes = batch.hashes if inputs is features else hash_records(inputs)
@@ -182,6 +185,7 @@ class BatchObserver:
         self._recent_batches.clear()
         self._announced_batch = self._last_function = None
         self._announcements.clear()
+        self._announced_functions.clear()
         self._has_wrappers, self.coarse_hasher = False, CoarseHasher()
 
     def _create_batch(
@@ -197,7 +201,9 @@ class BatchObserver:
             return
         for other in self._recent_batches:  # A wrapper's call is observed twice.
             other.is_superseded |= other.function is batch.function and torch.equal(other.hashes, batch.hashes)
-        if (announced := self._announced_batch) is not None and announced.hashes.shape == batch.hashes.shape:
+        announced = self._announced_batch
+        if (announced is not None and announced.hashes.shape == batch.hashes.shape) or self._is_other_member(batch):
+            self._announced_functions.add(id(batch.function))
             batch.hashes, batch.coarse_hashes, batch.signs = self._match_announcements(batch.hashes)
             self._announced_batch = None
             batch.is_announced, batch.label_problem = True, None
@@ -207,6 +213,12 @@ class BatchObserver:
             batch = replace(batch, gradients=gradients.detach().clone())
         self._last_function = batch.function
         self._add_batch(batch)
+
+    def _is_other_member(self, batch: ObservedBatch) -> bool:
+        """Return whether a further module has scored exactly the last announced batch, as in an ensemble."""
+        if not self._announced_functions or id(batch.function) in self._announced_functions:
+            return False
+        return torch.equal(self._announcements[-1].input_hashes.to(batch.hashes.device), batch.hashes)
 
     def _match_announcements(self, input_hashes: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return the records' hashes and signs. A loop may have shuffled the batch, or have announced later ones.

@@ -12,8 +12,12 @@ import torch
 from numpy.typing import NDArray
 
 from volary.privacy.support import FREQUENT_SHARE
+from volary.trainer.torch_modules import is_distributed
 
 MIN_DENSE_RECORD_COUNT = 1000
+_MIN_FREQUENT_COUNT, _MIN_MOVED_COUNT = 5, 4
+_MIN_DISTINCT_RECORD_COUNT = 16
+"""In fewer records, a continuous column can have only two values."""
 _MAX_DROPOUT_SCALE = 2
 _PRODUCT_TOLERANCE = 2e-3
 _MIN_INDICATOR_RATIO = 0.99
@@ -25,6 +29,11 @@ class InputColumns:
         """`inputs` are those of the layer's first call."""
         self._reset_counts(inputs)
         self._has_training_call = False
+        self._last_inputs = inputs.detach()
+        self._earlier_indicators = np.zeros(inputs.shape[-1], np.bool_)
+        """From before their scale changed."""
+        self._rare_indicators = self._earlier_indicators
+        """At the last call of `follow_scale`."""
 
     def _reset_counts(self, inputs: torch.Tensor) -> None:
         self._baseline = _flatten_inputs(inputs).median(0).values
@@ -39,20 +48,46 @@ class InputColumns:
             self._has_training_call = True
         self.call_count += 1
         if is_training == self._has_training_call:
+            self._last_inputs = inputs.detach()
             deviations = (_flatten_inputs(inputs).to(self._baseline) - self._baseline).abs_()
             self._sums += deviations.sum(0)
             self._peaks = torch.maximum(self._peaks, deviations.amax(0))
             self._counts += deviations.sign_().sum(0).long()
             self.record_count += len(deviations)
 
+    def follow_scale(self) -> bool:
+        """Return whether most rare indicators have left their baseline, as after a scaler's fit, and start again."""
+        if self._rare_indicators.any():
+            has_moved = (_flatten_inputs(self._last_inputs).to(self._baseline) != self._baseline).all(0).cpu().numpy()
+            moved_count = np.count_nonzero(has_moved & self._rare_indicators)
+            if moved_count >= max(_MIN_MOVED_COUNT, np.count_nonzero(self._rare_indicators) / 2):
+                self._earlier_indicators = self._earlier_indicators | self._rare_indicators
+                self._reset_counts(self._last_inputs)
+                self.add_inputs(self._last_inputs, self._has_training_call)
+                return True
+        self._rare_indicators = self.find_rare_indicators()
+        return False
+
     def find_reads(self, inputs: torch.Tensor) -> NDArray[np.bool_]:
         is_different = _flatten_inputs(inputs).to(self._baseline) != self._baseline
         return (is_different ^ (2 * self._counts > self.record_count)).any(0).cpu().numpy()
 
     def find_indicators(self) -> NDArray[np.bool_]:
-        """A constant other than 0 stands for a bias."""
+        """A constant other than 0 stands for a bias, or for a standardized category that only other ranks have."""
         is_indicator = self._sums >= _MIN_INDICATOR_RATIO * self._counts * self._peaks
-        return (is_indicator & ((self._counts > 0) | (self._baseline == 0))).cpu().numpy()
+        is_absent = (self._baseline > -1) & (self._baseline <= 0) if is_distributed() else self._baseline == 0
+        is_indicator &= (self._counts > 0) | is_absent
+        return np.asarray(is_indicator.cpu().numpy() | self._earlier_indicators)
+
+    def find_undecided_indicators(self) -> NDArray[np.bool_]:
+        """Return those with few reads, while there are too few records for any to be rare."""
+        is_undecided = self.find_indicators() & (self._counts < _MIN_FREQUENT_COUNT).cpu().numpy()
+        if self.record_count < _MIN_DISTINCT_RECORD_COUNT:
+            is_undecided &= self._find_zero_baselines()
+        return np.asarray(is_undecided & (FREQUENT_SHARE * self.record_count <= 1))
+
+    def _find_zero_baselines(self) -> NDArray[np.bool_]:
+        return (self._baseline == 0).cpu().numpy()
 
     def find_rare_indicators(self) -> NDArray[np.bool_]:
         counts = torch.minimum(self._counts, self.record_count - self._counts).cpu().numpy()
@@ -84,8 +119,14 @@ class SparseColumns(InputColumns):
     def find_reads(self, inputs: torch.Tensor) -> NDArray[np.bool_]:
         return np.bincount(_list_read_columns(inputs).cpu().numpy(), minlength=len(self._counts)) > 0
 
+    def follow_scale(self) -> bool:
+        return False
+
     def find_indicators(self) -> NDArray[np.bool_]:
         return np.ones(len(self._counts), np.bool_)
+
+    def _find_zero_baselines(self) -> NDArray[np.bool_]:
+        return self.find_indicators()
 
     def find_rare_indicators(self) -> NDArray[np.bool_]:
         return (self._counts < FREQUENT_SHARE * self.record_count).cpu().numpy()

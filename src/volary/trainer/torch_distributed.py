@@ -23,9 +23,9 @@ from volary.protocol.evaluation import HoldoutSplit
 from volary.protocol.messages import Outcome
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
-from volary.trainer.pytorch import TorchTrainer, is_distributed
+from volary.trainer.pytorch import TorchTrainer
 from volary.trainer.torch_hooks import track_optimizers
-from volary.trainer.torch_modules import remove_distributed_wrapper, separate_elements
+from volary.trainer.torch_modules import is_distributed, remove_distributed_wrapper, separate_elements
 from volary.trainer.torch_optimizers import OptimizerTracker
 
 T = TypeVar("T")

@@ -68,7 +68,9 @@ class CoarseHasher:
 
     def __init__(self) -> None:
         self._weights: dict[tuple[int, int], torch.Tensor] = {}
-        """By index and width of a part, from its first batch. A column that mostly has one value has the weight 0."""
+        """By index and width of a part, from its first records. A column that mostly has one value has the weight 0."""
+        self._samples: dict[tuple[int, int], torch.Tensor] = {}
+        """The first records of a part whose batches are small."""
 
     def hash_records(self, parts: Sequence[torch.Tensor]) -> torch.Tensor:
         exact_parts, projections = [], []
@@ -87,8 +89,14 @@ class CoarseHasher:
     def _get_weights(self, index: int, part: torch.Tensor) -> torch.Tensor | None:
         """Return None for a part whose width varies, since that is a padded sequence."""
         key = index, math.prod(part.shape[1:])
-        if len(part) >= _MIN_SCALE_RECORD_COUNT and all(other != index for other, _ in self._weights):
+        if all(other != index for other, _ in self._weights):
             values = part.detach().float().unsqueeze(-1).flatten(1).nan_to_num(0, 0, 0)
+            if (
+                len(values := torch.cat([self._samples.pop(key, values[:0]).to(values), values]))
+                < _MIN_SCALE_RECORD_COUNT
+            ):
+                self._samples[key] = values
+                return None
             deviations = (values - values.median(0).values).abs()
             is_continuous = deviations.median(0).values > 0
             signs = 2 * torch.randint(2, (key[1],), generator=torch.Generator().manual_seed(index), device="cpu") - 1

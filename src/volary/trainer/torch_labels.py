@@ -21,7 +21,7 @@ _MAX_RARE_SHARE, _MAX_FRAUD_SHARE = 0.4, 2 / 3
 _MIN_REPEATED_RECORD_COUNT = 10
 """Of distinct records. Sampling repeats many, and a recurring payment only one."""
 _MIN_REPEAT_DEVIATIONS = 4
-"""Of the excess of repeats in class 0. A few more than in class 1 are chance."""
+"""Of the excess of repeats in class 0, and of records in class 1. A balanced sampler has a small one by chance."""
 _MIN_EQUAL_DRAW_COUNT = 3
 """On average. A loop that adds noise to half of the draws has under 2."""
 _MIN_RECORD_COUNT, _MAX_HASH_COUNT = 32, 2**17
@@ -117,7 +117,9 @@ class ClassBalance:
         draw_count, distinct_count = sum(self._draw_counts), sum(map(len, self._hashes))
         if draw_count < _MIN_RECORD_COUNT or self._draw_counts[1] < _MAX_RARE_SHARE * draw_count:
             return
-        if (share := len(self._hashes[1]) / distinct_count) >= _MAX_FRAUD_SHARE:
+        share = len(self._hashes[1]) / distinct_count
+        is_chance = 2 * len(self._hashes[1]) - distinct_count <= _MIN_REPEAT_DEVIATIONS * math.sqrt(distinct_count)
+        if share >= _MAX_FRAUD_SHARE and not (is_chance and draw_count < 2 * distinct_count):
             raise UnknownLabelsError(f"{share:.0%} of the records have the label 1, which may therefore not be fraud")
         repeats = [count - len(hashes) for count, hashes in zip(self._hashed_counts, self._hashes, strict=True)]
         is_class_zero_rare = repeats[0] * self._hashed_counts[1] > 2 * repeats[1] * self._hashed_counts[0]

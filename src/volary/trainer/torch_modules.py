@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import torch
+import torch.distributed as dist
 from numpy.typing import NDArray
 from torch.nn.modules.loss import _Loss
 from torch.nn.modules.module import register_module_forward_pre_hook
@@ -100,6 +101,10 @@ def find_distributed_wrapper(module: torch.nn.Module) -> torch.nn.parallel.Distr
 def remove_distributed_wrapper(module: torch.nn.Module) -> torch.nn.Module:
     """Return a module that one rank can call alone. DistributedDataParallel's forward pass waits for all ranks."""
     return module if (wrapper := find_distributed_wrapper(module)) is None else wrapper.module
+
+
+def is_distributed() -> bool:
+    return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
 
 
 def remove_wrappers(module: torch.nn.Module) -> torch.nn.Module:

@@ -104,6 +104,10 @@ class _Record(NamedTuple):
         categories = [tensor for tensor in tensors if not tensor.is_floating_point()] or tensors
         return _MAX_LOOKUPS_PER_VALUE * sum(tensor.numel() for tensor in categories)
 
+    @property
+    def number_count(self) -> int:
+        return sum(leaf.numel() for leaf in self.leaves if has_records(leaf) and leaf.is_floating_point())
+
 
 class CategoryGuard:
     """It acts from `install_hooks` until `close`."""
@@ -134,7 +138,7 @@ class CategoryGuard:
         self._batches: list[ObservedBatch] = []
         self._frauds: defaultdict[int, list[_Record]] = defaultdict(list)
         """By bucket: those that no backward pass has had yet."""
-        self._fraud_hashes: set[int] = set()
+        self._fraud_hashes: set[tuple[int, int]] = set()
         self._legitimate: list[_Record] = []
         self._group_count, self._rng = 0, np.random.default_rng(0)
         self._batch_count = self._counted_batch_count = 0
@@ -189,7 +193,9 @@ class CategoryGuard:
         self._confirm_tables()
         self._sample = []
         self._classify_layers()
+        self._follow_scales()
         pending_ids = {id(find_weight(layer)) for layer in self._unobserved_layers if not self._linear_layers[layer]}
+        columns_by_id = {id(find_weight(layer)): columns for layer, columns in self._linear_layers.items()}
         buffer_ids = self._find_shared_ids(find_tensors(self._module).buffers)
         for name, tensor in tensors.items():
             if id(tensor) in buffer_ids:
@@ -203,6 +209,8 @@ class CategoryGuard:
                 self._check_unprobed_tensor(name, tensor, update[name])
             if id(tensor) in pending_ids and update[name].any():
                 _omit_tensor(name, update[name])
+            if (columns := columns_by_id.get(id(tensor))) is not None and id(tensor) not in self._tables:
+                update[name][:, columns.find_undecided_indicators()] = 0
         tables = {name: self._tables[id(tensor)] for name, tensor in tensors.items() if id(tensor) in self._tables}
         if not tables:
             return
@@ -339,6 +347,15 @@ class CategoryGuard:
         elif columns.is_dense() or (is_unobserved and columns.record_count >= MIN_DENSE_RECORD_COUNT):
             self._ignore_layer(layer)
 
+    def _follow_scales(self) -> None:
+        """The kept records may have the earlier scale, and each fraud now has another hash."""
+        if any([table.columns.follow_scale() for table in self._tables.values() if isinstance(table, ColumnTable)]):  # noqa: C419
+            for collection in (self._frauds, self._fraud_hashes, self._legitimate):
+                collection.clear()
+            for table in self._tables.values():
+                table.clear_partial_support()
+            logger.warning("the scale of one-hot inputs has changed, so unsupported categories count from zero again")
+
     def _withhold_rare_columns(self, name: str, table: ColumnTable, values: FloatArray) -> None:
         values[:, table.columns.find_rare_indicators()] = 0
         if not table.has_warned:
@@ -360,6 +377,8 @@ class CategoryGuard:
 
     def _check_unprobed_tensor(self, name: str, tensor: torch.Tensor, values: FloatArray) -> None:
         """`tensor` has changed, and no observed score shows whether it is a table."""
+        if not tensor.requires_grad and tensor.numel() == max(tensor.shape) < MIN_TABLE_ROW_COUNT:
+            return  # A running statistic, which would pass as a buffer too.
         if not self.has_gradient(tensor):
             cause = "it has changed without a gradient, as when the loop trains a copy, and may be a lookup table"
         elif not self._has_table_shape(tensor):
@@ -393,7 +412,7 @@ class CategoryGuard:
         elif not self._batch_count and not 0 < gradient_count <= _MAX_UNOBSERVED_GRADIENT_COUNT:
             cause = "no call of an uncompiled module that returns one score for each record was observed"
             advice = self._label_advice
-        elif self._failure or self._group_count:
+        elif self._failure or (self._group_count and gradient_count != 1):  # The first batch may be unobserved.
             cause = self._failure or "the first score that the module returns does not depend on it"
             advice = (
                 "Call `augment_batch` before each forward pass, and let the module return a differentiable score that"
@@ -545,9 +564,10 @@ class CategoryGuard:
                 self._sample = _split_records(batch, self._rng.permutation(len(signs))[:_SAMPLE_SIZE].tolist())
             # A known fraud is new again with a trigger, whose rows the defence has to train. Its bucket stays.
             input_hashes = hash_inputs(filter(has_records, batch.leaves)).cpu().numpy()
-            buckets = {}
+            is_member = isinstance(batch.function, torch.nn.Module) and batch.function is not self._module
+            buckets, member_id = {}, id(batch.function) if is_member else 0  # Each may have its own tables.
             for index in np.flatnonzero(signs < 0).tolist():
-                bucket, key = int(hashes[index] % _BUCKET_COUNT), int(input_hashes[index])
+                bucket, key = int(hashes[index] % _BUCKET_COUNT), (member_id, int(input_hashes[index]))
                 if key not in self._fraud_hashes and len(self._frauds[bucket]) < _MAX_BUCKET_SIZE:
                     self._fraud_hashes.add(key)
                     buckets[index] = bucket
@@ -617,7 +637,7 @@ class CategoryGuard:
 
     def _has_dense_record(self, table: Table, records: Sequence[_Record], rows: NDArray[np.int64]) -> bool:
         """Bisect `records`, which read `rows`. Lookups become fewer with the records, and a dense read does not."""
-        max_count = max(record.max_lookup_count for record in records)
+        max_count = max(table.limit_lookups(record.max_lookup_count, record.number_count) for record in records)
         if not table.is_read_densely(rows, max_count * len(records)) or table.count_lookups(rows) <= max_count:
             return False
         if len(records) == 1:

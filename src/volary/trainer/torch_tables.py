@@ -1,5 +1,7 @@
 """The support of each row of one lookup table."""
 
+import math
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -39,6 +41,13 @@ class Table:
             return len(rows)
         counts = [np.count_nonzero(np.bincount(indices)) for indices in np.unravel_index(rows, shape)]
         return int(min([counts[0], *(count for count, size in zip(counts, shape, strict=True) if count < size)]))
+
+    def limit_lookups(self, category_lookup_count: int, number_count: int) -> int:
+        """A number may select a bin or have a weight of its own, but no record looks up nearly all of an embedding."""
+        max_count = category_lookup_count + number_count
+        if self.tensor.ndim > 1 and self._row_count == len(self.tensor):
+            max_count = min(max_count, math.ceil(DENSE_READ_SHARE * self._row_count) - 1)
+        return max(category_lookup_count, max_count)
 
     def is_read_densely(self, rows: NDArray[np.int64], max_lookup_count: int) -> bool:
         """Return whether `rows` are more than the lookups can read, or nearly all."""
