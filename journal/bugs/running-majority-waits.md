@@ -42,6 +42,7 @@ and the last run's ID is also saved in `store.founded/`. A replica that cannot w
 
 A run of 0.8.0 changes neither file. Nor, in effect, does a run with another `/dev/shm`, if its `store.founded/` is another one too, or is reverted with the volume.
 After a revert to just before such a run, the earlier record was still valid, and a restart within 30 s lost that run's writes. A developer (a model) found this by reading.
+On real processes, with one run of 0.8.0 in between, an acknowledged update was `unknown`. After the fix, both replicas waited for the holder, and it was kept.
 
 **Fix, partial.** Every run asks all its peers for their reports before it starts etcd. A request now says whether its sender has a valid record, and each replica reports when each peer last asked without one.
 It keeps those times in its own record, and without a record it reports its own start. A restarted member admits only the peers whose time for it precedes its last barrier.
