@@ -145,6 +145,7 @@ async def test_an_update_that_the_nodes_cannot_read_is_uploaded_again_to_the_rep
 @pytest.mark.integration
 async def test_a_lost_update_is_uploaded_again_to_the_nodes_while_the_replicas_are_full(tmp_path, monkeypatch):
     monkeypatch.setattr("volary.store.submit.payload_repair.REUPLOAD_GRACE_SECONDS", 3600.0)
+    monkeypatch.setattr("volary.storage.submission._AdmissionCredits.take_credit", lambda *_: False)  # As if large.
     async with ShardedCluster(tmp_path, 3) as cluster:
         replica = cluster.replicas[0]
         monkeypatch.setattr(replica.storage, "fetch_envelope", AsyncMock(return_value=None))

@@ -99,6 +99,24 @@ async def test_a_replica_without_a_route_to_the_nodes_forms_a_majority(tmp_path,
         await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2], False)])
 
 
+@pytest.mark.parametrize("is_slow", [False, True])
+async def test_a_replica_whose_route_passes_heartbeats_but_no_slices_forms_a_majority(tmp_path, monkeypatch, is_slow):
+    monkeypatch.setattr(committer, "ASSEMBLY_DELAY_SECONDS", 0.5)
+    monkeypatch.setattr("volary.store.shards.nodes.SLOW_READ_SECONDS", 0.5)
+
+    async def fail_read(*_):
+        await asyncio.sleep(3600 if is_slow else 0)
+        raise UnavailableError("the response has stalled")
+
+    async with ShardedCluster(tmp_path, 3, replica_count=3) as cluster:
+        cluster.replicas[0].storage.calls.read_bundles = fail_read
+        cluster.replicas[0].sharded_step.is_preferred = lambda *_: False
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
+        await cluster.stop_replica(2)
+        update_ids.append(await cluster.submit_update(cluster.trainer_ids[2]))
+        assert {outcome.state for outcome in await cluster.wait_for_outcomes(update_ids)} == {"merged"}
+
+
 @pytest.mark.parametrize(("node_count", "indices"), [(4, (0,)), (3, (0,)), (3, (0, 1, 2))])
 async def test_the_status_counts_committed_updates_that_have_lost_copies(tmp_path, node_count, indices):
     async with ShardedCluster(tmp_path, node_count) as cluster:

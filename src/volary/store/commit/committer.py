@@ -277,12 +277,42 @@ class Committer:
             return []
         self.is_fetching_payloads = True
         try:
-            missing_ids = await self._repair.fetch_payloads(update_ids, needs_local_copy)
-            if missing_ids and self._blobs.list_assembling_peers():
+            if needs_local_copy and self._blobs.storage.reachable_ids:
+                missing_ids = await self._fetch_with_bypass(seal, update_ids)
+            else:
+                missing_ids = await self._repair.fetch_payloads(update_ids, needs_local_copy)
+            if missing_ids and self._blobs.list_assembling_peers(missing_ids):
                 return await self._fetch_through_peers(seal, missing_ids)
             return missing_ids
         finally:
             self.is_fetching_payloads = False
+
+    async def _fetch_with_bypass(self, seal: Seal, update_ids: Sequence[str]) -> list[str]:
+        fetches = [
+            asyncio.create_task(self._repair.fetch_payloads(update_ids, needs_local_copy=True)),
+            asyncio.create_task(self._bypass_failing_reads(seal, update_ids)),
+        ]
+        try:
+            return await next(asyncio.as_completed(fetches))
+        finally:
+            await cancel_tasks(fetches)
+
+    async def _bypass_failing_reads(self, seal: Seal, update_ids: Sequence[str]) -> list[str]:
+        """Return only once every payload is local. Over a slow route, the own reads take minutes to fail."""
+
+        def select_missing(names: Sequence[str]) -> set[str]:
+            return self._blobs.directory.select_missing(BlobKind.UPDATE, names)
+
+        async def fetch_update(update_id: str) -> None:
+            if self._ledger.view.head.version < seal.version and select_missing([update_id]):
+                await self._blobs.fetch_assembled_update(update_id)
+
+        while True:
+            await asyncio.sleep(ASSEMBLY_DELAY_SECONDS)
+            if self._blobs.storage.has_failing_reads:
+                await map_concurrently(fetch_update, reversed(update_ids))
+                if not select_missing(update_ids):
+                    return []
 
     async def _fetch_through_peers(self, seal: Seal, update_ids: list[str]) -> list[str]:
         """Return those that no peer could assemble. It loads the peers' links, so they first get time to commit."""

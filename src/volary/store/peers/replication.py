@@ -7,7 +7,7 @@ import functools
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import Annotated
 
 import msgspec
@@ -348,12 +348,21 @@ class ReplicatedBlobs:
         absent_ids = frozenset(filter(payloads.is_absent, missing_ids := payloads.select_missing(update_ids)))
         return SearchResult(absent_ids, frozenset(missing_ids - absent_ids))
 
-    def list_assembling_peers(self) -> list[str]:
-        """Return the peers that reach a storage node which this replica cannot."""
-        if not (node_ids := self.storage.inventories.select_nodes("unreachable")):
+    def list_assembling_peers(self, update_ids: Collection[str]) -> list[str]:
+        """Return the peers that reach a storage node which this replica cannot.
+
+        A route may pass heartbeats and no slices. While reads fail, any peer that fetches nothing itself counts too.
+        """
+        node_ids = self.storage.inventories.select_nodes("unreachable")
+        is_route_failing = self.storage.has_failing_reads and bool(self.storage.select_readable(update_ids))
+        if not (node_ids or is_route_failing):
             return []
-        peers = self._peers.list_reachable_peers()
-        return [peer for peer in peers if node_ids.difference(self._peers.get_health(peer).unreachable_storage_ids)]
+        return [
+            peer
+            for peer in self._peers.list_reachable_peers()
+            if node_ids.difference((health := self._peers.get_health(peer)).unreachable_storage_ids)
+            or (is_route_failing and not health.is_fetching_payloads)
+        ]
 
     async def fetch_assembled_update(self, update_id: str) -> bool:
         """Have a peer assemble the update from the storage nodes, and store it. Return whether one did."""
@@ -365,7 +374,7 @@ class ReplicatedBlobs:
                     return blob
             return None
 
-        peers = self.list_assembling_peers()
+        peers = self.list_assembling_peers([update_id])
         if (blob := await find_first_result(ask_peer, random.sample(peers, len(peers)))) is not None:
             await self.store_locally(blob)
         return blob is not None

@@ -85,6 +85,12 @@ class StorageNodes:
         return self.is_active and len(self.inventories.select_nodes("ready") - self.stalled_ids) >= AGREEMENT_COUNT
 
     @property
+    def has_failing_reads(self) -> bool:
+        """Recent reads have failed or been slow at as many reachable nodes as hold a slice."""
+        now = time.monotonic()
+        return sum(self._penalty_end_times.get(key, now) > now for key in self.reachable_ids) >= COPY_COUNT
+
+    @property
     def stalled_ids(self) -> set[str]:
         """These nodes have held up a recent step, and get no part of the next ones."""
         return {node_id for node_id, end_time in self._stall_end_times.items() if time.monotonic() < end_time}
