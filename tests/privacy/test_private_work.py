@@ -175,6 +175,19 @@ def test_statistics_of_the_first_batch_stay_refused(record_count):
             check.verify_calls()
 
 
+@pytest.mark.parametrize("record_count", [1, 2, 3, 4])
+@pytest.mark.parametrize("is_batch_first", [False, True])
+def test_recurrent_layer_is_judged_by_its_records_whatever_the_batch_size(is_batch_first, record_count):
+    """The final state has the two layers as its first dimension. Without `batch_first`, the records form a sequence."""
+    torch.manual_seed(0)
+    check = IndependenceCheck(module := opacus.layers.DPLSTM(1, 4, 2, batch_first=is_batch_first))
+    check.start_recording()
+    module(FEATURES[:record_count, :, None])
+    is_accepted = is_batch_first or record_count == 1
+    with contextlib.nullcontext() if is_accepted else pytest.raises(InputError, match="depends on other records"):
+        check.verify_calls()
+
+
 def take_plain_step(module, optimizer):
     for parameter in module.parameters():
         parameter.grad = torch.ones_like(parameter)

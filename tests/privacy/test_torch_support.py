@@ -778,6 +778,37 @@ def test_embeddings_of_flags_and_rarely_active_units_are_no_indicators(activatio
     assert create_columns(inputs) is None
 
 
+def test_guard_takes_no_median_on_the_device_of_the_records():
+    """With deterministic algorithms, that raises on a GPU."""
+
+    class DeviceTensor(torch.Tensor):
+        def median(self, *_):
+            pytest.fail("the median was taken on the device")
+
+        def cpu(self):
+            return self.as_subclass(torch.Tensor)
+
+    features = torch.randn(32, 4).as_subclass(DeviceTensor)
+    InputColumns(features)
+    assert len(CoarseHasher().hash_records([features])) == 32
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an inactive unit is a column of zeros too")
+def test_joined_flags_are_guarded_if_the_first_batch_has_none():
+    assert create_columns(torch.cat([torch.zeros(64, 2), torch.randn(64, 2, requires_grad=True)], 1)) is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without labels, only the draws are counted")
+def test_oversampled_fraud_does_not_make_its_column_frequent_without_labels():
+    model, (features, labels) = OneHotNetwork("plain"), create_batch()
+    rows = torch.cat([torch.arange(len(labels)), torch.full((100,), 2020)])
+
+    def compute_loss(*_):
+        return functional.mse_loss(model(*(part[rows] for part in features)), labels[rows])
+
+    assert FEW_FRAUDS not in list_released_columns(model, compute_loss)
+
+
 def test_small_table_that_a_batch_mostly_reads_is_guarded():
     model, ((amounts, merchants), labels) = Network("index"), create_batch()
     merchants = torch.where(merchants == COMMON, 4 + torch.arange(len(labels)) % 6, merchants)

@@ -128,8 +128,12 @@ def _run_call(
     def has_rows(leaf: Any) -> bool:
         return has_records(leaf) and len(leaf) == row_count
 
+    def select_row(tensor: torch.Tensor) -> torch.Tensor:
+        """The state of a recurrent layer has the batch as its second dimension, and may have as many layers."""
+        return tensor[row, row] if tensor.ndim > 2 and tensor.shape[1] == row_count else tensor[row]
+
     def record_values(*trees: Any) -> None:
-        values.extend(tensor[row].clone() for tensor in list_record_tensors(trees) if has_rows(tensor))
+        values.extend(select_row(tensor).clone() for tensor in list_record_tensors(trees) if has_rows(tensor))
 
     leaves = [alter_tensor(leaf) if has_rows(leaf) else leaf for leaf in call.leaves]
     arguments, keywords = tree_unflatten(leaves, call.structure)

@@ -36,7 +36,7 @@ class InputColumns:
         """At the last call of `follow_scale`."""
 
     def _reset_counts(self, inputs: torch.Tensor) -> None:
-        self._baseline = _flatten_inputs(inputs).median(0).values
+        self._baseline = compute_medians(_flatten_inputs(inputs))
         self._sums, self._peaks = torch.zeros_like(self._baseline), torch.zeros_like(self._baseline)
         self._counts = torch.zeros_like(self._baseline, dtype=torch.int64)
         self.record_count = self.call_count = 0
@@ -137,6 +137,11 @@ def create_columns(inputs: torch.Tensor) -> InputColumns | None:
     if inputs.layout != torch.strided:
         return SparseColumns(inputs)
     return InputColumns(inputs) if not inputs.requires_grad or _has_joined_indicator(inputs) else None
+
+
+def compute_medians(values: torch.Tensor) -> torch.Tensor:
+    """On a GPU, `median` raises if PyTorch uses deterministic algorithms."""
+    return values.cpu().median(0).values.to(values.device)
 
 
 def coalesce_entries(tensor: torch.Tensor) -> torch.Tensor:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 
 import torch
 
-from volary.trainer.torch_columns import coalesce_entries
+from volary.trainer.torch_columns import coalesce_entries, compute_medians
 
 _CELL_WIDTH = 0.4
 """In mean deviations. Draws with noise of a tenth of each feature's deviation fall into at most three cells."""
@@ -97,8 +97,8 @@ class CoarseHasher:
             ):
                 self._samples[key] = values
                 return None
-            deviations = (values - values.median(0).values).abs()
-            is_continuous = deviations.median(0).values > 0
+            deviations = (values - compute_medians(values)).abs()
+            is_continuous = compute_medians(deviations) > 0
             signs = 2 * torch.randint(2, (key[1],), generator=torch.Generator().manual_seed(index), device="cpu") - 1
             scales = deviations.mean(0) * is_continuous.sum().sqrt()
             self._weights[key] = torch.where(is_continuous, signs.to(values) / scales, 0)
