@@ -1,5 +1,6 @@
 """The roster of an upgraded consortium, and the rosters that a client trusts."""
 
+import asyncio
 import contextlib
 from urllib.parse import urlencode
 
@@ -22,6 +23,7 @@ from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.view import LedgerHead
+from volary.store.peers.replication import BlobDestroyedError
 
 pytestmark = pytest.mark.integration
 
@@ -128,12 +130,29 @@ async def test_rule_version_waits_for_the_requirement(cluster, monkeypatch):
     assert (await cluster.commit_versions()).manifest.seal.rule_version == RULE_VERSION
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trainers of release 0.7.0 cannot sign")
 async def test_replica_cannot_forge_an_update_before_the_requirement(cluster):
     header, payload = cluster.create_update(cluster.trainer_ids[0])
     blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
     await wait_for_heartbeats(cluster)
     assert not await cluster.replicas[0].peers.push_blob(cluster.replica_ids[1], blob)
+
+
+async def test_unsigned_update_that_only_one_replica_holds_is_neither_fetched_nor_destroyed(cluster):
+    header, payload = cluster.create_update(cluster.trainer_ids[0])
+    blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
+    await wait_for_heartbeats(cluster)
+    await cluster.replicas[0].blobs.store_locally(blob)
+    with pytest.raises(UnavailableError) as error:
+        await cluster.replicas[1].blobs.read_blob(BlobKind.UPDATE, blob.name)
+    assert not isinstance(error.value, BlobDestroyedError)
+
+
+async def test_concurrent_unsigned_updates_are_merged_beside_a_stopped_replica(cluster):
+    await cluster.stop_replica(2)
+    submits = [submit_unsigned_update(cluster, trainer, 0) for trainer in cluster.trainer_ids[:3]]
+    update_ids, admin = await asyncio.gather(*submits), await cluster.connect(cluster.admin_id)
+    await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 1)
+    assert {(await admin.get_outcome(update_id)).state for update_id in update_ids} == {UpdateState.MERGED}
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a commit needs no certificate yet")
