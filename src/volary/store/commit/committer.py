@@ -230,13 +230,13 @@ class Committer:
         if await self._readmit_found_payloads(buffer) or await self._correct_model_hash(buffer.seal):
             return
         update_ids = list_required_updates(buffer, roster)
-        if 0 < len(update_ids) < buffer.seal.buffer_size:  # The version then only rejects the other entries.
-            await self._defer_updates(buffer.seal, update_ids, keeps_cut=True)
-            return
         for attempt_index in range(_MAX_SHARDED_ATTEMPTS + _MAX_STEP_ATTEMPTS):
             is_sharded = attempt_index < _MAX_SHARDED_ATTEMPTS and self._sharded_step.is_preferred(buffer, update_ids)
             if missing_ids := await self._fetch_payloads(buffer.seal, update_ids, needs_local_copy=not is_sharded):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
+                return
+            if 0 < len(update_ids) < buffer.seal.buffer_size:  # The version then only rejects the other entries.
+                await self._defer_updates(buffer.seal, update_ids, keeps_cut=True)
                 return
             start_time = time.monotonic()
             if is_sharded:
