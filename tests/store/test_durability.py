@@ -39,8 +39,11 @@ async def submit_update(cluster, index, sequence=1, base_version=0):
 
 
 def corrupt_payloads(cluster):
+    """In place: if a concurrent read then finds the file truncated, it appends its intact copy again."""
     for path in cluster.directory.glob("*/*/blobs/update/*"):
-        path.write_bytes(path.read_bytes()[:-1] + b"?")
+        with path.open("r+b") as file:
+            file.seek(path.stat().st_size - 1)
+            file.write(b"?")
 
 
 async def test_retention_keeps_recent_and_pinned_versions_only(tmp_path):
