@@ -6,8 +6,9 @@ import pytest
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.storage import ShardedCluster
-from volary.protocol.encoding import compute_hash
+from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
+from volary.protocol.storage import READS_PATH
 from volary.store.commit import committer
 from volary.store.peers.calls import Peers
 from volary.store.peers.replication import BlobDestroyedError, BlobMissingError
@@ -115,6 +116,27 @@ async def test_a_replica_whose_route_passes_heartbeats_but_no_slices_forms_a_maj
         await cluster.stop_replica(2)
         update_ids.append(await cluster.submit_update(cluster.trainer_ids[2]))
         assert {outcome.state for outcome in await cluster.wait_for_outcomes(update_ids)} == {"merged"}
+
+
+@pytest.mark.parametrize("direction", ["request", "response"])
+async def test_nodes_whose_route_drops_large_packets_are_unreachable_until_it_is_repaired(tmp_path, direction):
+    async def drop_large_packets(node_id, path, message, *arguments):
+        response = await call_node(node_id, path, message, *arguments)
+        if len(encode_object(message if direction == "request" else response)) > 1300 or path == READS_PATH:
+            raise UnavailableError("no progress")
+        return response
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        update_id = await cluster.submit_update(cluster.trainer_ids[0])
+        storage = cluster.replicas[0].storage
+        call_node, storage.calls.call_node = storage.calls.call_node, drop_large_packets
+        assert await storage.fetch_envelope(update_id) is None
+        await wait_until(lambda: not storage.reachable_ids)
+        await wait_until(lambda: update_id in cluster.replicas[0].outcomes.missing_since)
+        assert not storage.is_active
+        storage.calls.call_node = call_node
+        await wait_until(lambda: storage.is_active)
+        await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
 
 
 @pytest.mark.parametrize(("node_count", "indices"), [(4, (0,)), (3, (0,)), (3, (0, 1, 2))])

@@ -78,6 +78,8 @@ class InventoryQuery(msgspec.Struct, frozen=True):
     """Updates that the replica needs and may have released. The node reports them again, which cancels each release."""
     accepts_interim_answers: bool = False
     """The node then reports changes as they occur, for up to STREAM_SECONDS (store/shards/interim_answers.py)."""
+    padding: bytes = b""
+    """The node returns it in its only answer, which shows that the route passes large packets both ways."""
 
 
 class InventoryChanges(msgspec.Struct, frozen=True):
@@ -97,6 +99,7 @@ class InventoryChanges(msgspec.Struct, frozen=True):
     """The node may hold any slice that its inventory omits."""
     is_partial: bool = False
     """Further changes follow `cursor`."""
+    padding: bytes = b""
 
 
 class StepContext(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from volary.client.responses import MAX_RESPONSE_SIZE
@@ -219,12 +220,12 @@ class SliceApi:
         self.denials.record_report(caller.member_id, query.denied_fingerprints)
         if query.log_id != log.log_id:
             log.cancel_releases(caller.member_id)
-            return _create_response(self._describe_changes(0, query.max_count))
+            return _create_response(replace(self._describe_changes(0, query.max_count), padding=query.padding))
         await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
         log.report_updates(query.recalled_ids)
         changes = await self._wait_for_changes(query.cursor, query.max_count)
-        if not (query.accepts_interim_answers and changes.masks):
-            return _create_response(changes)
+        if query.padding or not (query.accepts_interim_answers and changes.masks):
+            return _create_response(replace(changes, padding=query.padding))
         await (response := web.StreamResponse()).prepare(request)
         end_time, remaining_count = time.monotonic() + messages.STREAM_SECONDS, query.max_count or math.inf
         for _ in range(MAX_INTERIM_COUNT):

@@ -14,6 +14,8 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import UnavailableError
 from volary.protocol.monitoring import StorageNodeHealth
@@ -27,6 +29,8 @@ PAGE_SIZE = 8192
 _MAX_ENTRY_BYTES = 80
 _SECONDS_PER_ENTRY = 25e-6
 """Delays the next poll, so that a node which invents updates takes a bounded share of the event loop."""
+_PADDING = bytes(16384)
+"""More than a jumbo frame."""
 _MIN_POLL_SECONDS = 0.08
 """Lets changes form batches at a node that sends no interim answers."""
 _RETRY_SECONDS = 0.5
@@ -47,6 +51,7 @@ class _Follower:
     is_gateway_stalled: bool = False
     has_unreadable_records: bool = False
     is_partial: bool = False
+    needs_padding: bool = False
     poll_time: float = -math.inf
     """When the last poll that has been answered or has failed began."""
     answer_time: float = -math.inf
@@ -119,6 +124,11 @@ class Inventories:
             )
             for node_id, member in self._membership.storage_nodes.items()
         ]
+
+    def request_route_check(self, node_id: str) -> None:
+        """Pad the polls until one succeeds. A node whose route drops only large packets then becomes `unreachable`."""
+        if (follower := self._followers.get(node_id)) is not None:
+            follower.needs_padding = True
 
     def release_updates(self, update_ids: Iterable[str]) -> None:
         for update_id in update_ids:
@@ -200,12 +210,16 @@ class Inventories:
         query = InventoryQuery(
             follower.log_id, follower.cursor, releases, denied_fingerprints, PAGE_SIZE, recalled_ids, True
         )
-        # A node of release 0.8.0 ignores `max_count`.
+        if follower.needs_padding:
+            query = replace(query, padding=_PADDING)
+        # A node of release 0.8.0 ignores `max_count` and `padding`.
         max_size = _MAX_ENTRY_BYTES * max(2 * PAGE_SIZE, len(self._membership.roster.members) * self._version_count)
         changes = await self._calls.call_node(
             node_id, INVENTORY_PATH, query, InventoryChanges, STALL_SECONDS, max_size, apply_answer
         )
         del follower.releases[: len(query.releases)]
+        if query.padding:
+            follower.needs_padding = False
         apply_answer(changes)
 
     def _apply_changes(self, node_id: str, follower: _Follower, changes: InventoryChanges) -> None:

@@ -246,6 +246,7 @@ class StorageNodes:
 
     def _record_read_failure(self, node_id: str) -> None:
         self._penalty_end_times[node_id] = time.monotonic() + _READ_PENALTY_SECONDS
+        self.inventories.request_route_check(node_id)
 
     def _sort_sources(self, node_ids: list[str]) -> list[str]:
         """Move the nodes whose reads have failed to the end, the most recent last, then overdue or failing ones."""
