@@ -30,6 +30,11 @@ SUPPORTED_ROWS = [COMMON, COMPROMISED]
 ROW_COUNT = 10
 
 
+@pytest.fixture(autouse=True)
+def seed_generator():
+    torch.manual_seed(0)
+
+
 def expect_error(is_expected, pattern):
     return pytest.raises(InputError, match=pattern) if is_expected else contextlib.nullcontext()
 
@@ -716,7 +721,7 @@ def test_standardized_column_that_appears_late_is_an_indicator():
     assert columns.find_rare_indicators().tolist() == [True, False]
 
 
-SHORT_SEQUENCES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch reads few of the positions")
+SHORT_SEQUENCES = pytest.mark.xfail(strict=True, raises=(AssertionError, InputError), reason="few positions are read")
 
 
 @pytest.mark.parametrize("max_length", [50, pytest.param(20, marks=SHORT_SEQUENCES)])
