@@ -204,8 +204,14 @@ def test_scorer_of_an_earlier_format_needs_the_meaning_of_a_decimal(tmp_path):
             compute_key("2.10", **options)
 
 
+UNICODE_16 = pytest.mark.skipif(pa.__version__.startswith("18."), reason="pyarrow 18 lacks Unicode 16")
+
+
 @pytest.mark.parametrize("category_format", [None, 1])
-@pytest.mark.parametrize(("text", "canonical"), [("Caf\u00c9 \U0001e030", "cafe\u0301 \u0430"), ("\U0001ccd6b", "ab")])
+@pytest.mark.parametrize(
+    ("text", "canonical"),
+    [("Caf\u00c9 \U0001e030", "cafe\u0301 \u0430"), pytest.param("\U0001ccd6b", "ab", marks=UNICODE_16)],
+)
 def test_format_1_normalizes_code_points_of_recent_unicode_versions(category_format, text, canonical):
     schema = FeatureSchema(categorical_columns=("value",), category_format=category_format)
     assert compute_category_key(text, schema) == compute_text_key(canonical)
