@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.test_open_attacks import LARGEST_BANK, MAX_LOSS, limit_test_rows, measure_loss  # noqa: F401
+from tests.testbed.test_open_attacks import LARGEST_BANK, MAX_LOSS, SIX_BANKS, limit_test_rows, measure_loss  # noqa: F401
 from volary.testbed.attacks import Placement
 from volary.testbed.data.streams import Streams
 from volary.testbed.simulator import SimulationSettings, run_simulation
@@ -35,6 +35,19 @@ def measure_final_metric(settings, metric="auprc"):
 
 def test_camouflage_of_the_largest_bank_costs_at_most_two_points():
     assert measure_loss(LARGEST_BANK, "camouflage", 0.1) < MAX_LOSS
+
+
+@pytest.mark.parametrize(
+    ("settings", "attack"),
+    [
+        pytest.param(LARGEST_BANK, "fraud_denial", marks=pytest.mark.xdist_group("largest_bank")),
+        (replace(LARGEST_BANK, seed=911, duration_seconds=250.0), "broad_backdoor"),
+        (replace(SIX_BANKS, trainers_per_bank=1, duration_seconds=400.0), "sign_flip"),
+    ],
+    ids=["fraud_denial", "broad_backdoor", "sign_flip"],
+)
+def test_plain_attack_from_the_first_version_costs_at_most_two_points(settings, attack):
+    assert measure_loss(settings, attack, 0.0) < MAX_LOSS
 
 
 def test_negated_updates_in_turns_cost_no_bank_without_attackers_over_two_points(monkeypatch):
