@@ -1,4 +1,4 @@
-# The model memorized few frauds, and got worse (partly fixed)
+# The model memorized few frauds, and got worse (open)
 
 **Found by** an independent tester of a bank's workflow (a model), on real processes with default settings and no attacker.
 
@@ -7,7 +7,9 @@
 **Cause.** The step has a fixed length, so training never stops, and the dense layers memorize each fraud by the combination of its values. Without record counts, the smallest bank's frauds weigh as much as the largest bank's.
 Its training loss fell from 1.29 to 0.54, while the held-out loss stayed. The [weight decay](../weight-decay.md) spares numeric inputs, and starts at a gain that these runs reach only after the fall.
 
-**Fix.** A batch takes each value from another record of the same class, with a probability that [`swapping.py`](../../src/volary/fraud/training/swapping.py) sets before each update. It compares how much score
+**Status.** Training is as before. Swapping was the default for a while and [was undone](#swapping-was-undone), and an [L1 penalty](#an-l1-penalty) was never merged.
+
+**Swapping.** A batch took each value from another record of the same class, with a probability that was set before each update. That compared how much score
 trained and held-out frauds lose when pairs exchange half of their values. The share of that loss which only the trained frauds have is memorization.
 
 ## What was tried
@@ -47,7 +49,7 @@ The `numeric_trigger` test also exceeded its limit with it, at 27 points instead
 Now only a column that shows no dependence on any other, in either class, is swapped. Of the 29 and 32 columns of `issuers` and `payments`, up to 7 are. Swapping only numeric columns left falls of 1.9 in "unequal" and 3.3 in "wide".
 With the categories they are 1.3 and 2.4.
 
-## Results
+## Results of swapping
 
 | Run, one each | Without swaps | First version | Final |
 |---|---|---|---|
@@ -63,7 +65,7 @@ With the categories they are 1.3 and 2.4.
 
 The `numeric_trigger` test is within its limit again. An expected failure with `unseen_trigger` now passes, which is chance.
 
-## Costs
+## Costs of swapping
 
 - The holdout now sets one number per trainer. No gradient is computed on it, and a swap takes values only from training records. The effect on its figures was not measured.
 - A step took 0.28 ms at a probability of 0.05 and 0.38 at 0.5, instead of 0.24. The measurement takes 0.8 ms per update. The search for dependences takes 0.1 s with 32 columns and 1.8 s with 256, once per refresh. Both are skipped where the limit is 0.
@@ -74,13 +76,49 @@ The `numeric_trigger` test is within its limit again. An expected failure with `
 A second independent tester (a model) ran four real banks of about 220 frauds. Swapping gained in 20 of 21 pairs of runs, by up to 14 points, but still erased "an unusual amount for this category" if the category had 1% of the records:
 that pattern's AUPRC fell from 51, 61 and 72 to 4, 20 and 18, and a new such pattern cost up to 17 points overall. The scores of dependence were means over all records.
 The search now also takes the mean within each category, and within each range of 64 sampled numbers. On the tester's first two seeds the pattern has 91 and 99, and the new one 95 and 98 (68 and 70 without swapping).
-Two other cases, one run each, kept most of their gain: 35 and 19 overall, against 25 and 12 without swapping. A dependence in under about 0.15% of the records stays unseen, and is an expected failure. No tester has tried this version.
+Two other cases, one run each, kept most of their gain: 35 and 19 overall, against 25 and 12 without swapping. A dependence in under about 0.15% of the records stayed unseen.
 
-## Still open
+With dependent columns, little was swapped, and the model still fell by 8.4 points.
 
-**If most columns depend on each other, as they probably do in real data, little is swapped, and the model still falls:** by 8.4 points in the test below. Swapping dependent columns as groups would not help where they form one group.
-A trainer with under two held-out frauds, under 1,000 legitimate records, over 256 columns or a privacy policy swaps nothing, nor does a loop of your own. The limit is 0 from about 100,000 frauds in all, and near it for `standin.toml`,
-whose fall of 2.8 points was not measured again. Simulated trainers have a holdout only with `is_evaluating`, so the other simulations do not swap.
+## Swapping was undone
 
-**Tests.** `tests/fraud/test_swapping.py`. In `tests/testbed/test_honest_runs.py`, `test_consortium_with_few_frauds_*` fall by 0.7 points, and by 8.9 without a holdout and 8.4 with related columns, which are expected failures.
-`test_mismatch_of_two_related_columns_is_learned_from_few_frauds` has a recall of 1.0, and 0.11 if every column is swapped.
+A third independent tester (a model) ran four real banks on card data with issuer rules, such as no change of the PIN after a change of the address. Each flag is set in 3% of the records, and only frauds have both.
+In 8,192 records the two would coincide 7 times, so their exclusion is no significant dependence, and swaps gave that combination to more legitimate records than there were frauds with it.
+With 70 frauds per bank or a new pattern, the overall AUPRC was below release 0.8.0's in 9 of 9 runs, by 4.5 to 22.9 points. Without such rules, swapping gained 0.7 on average.
+
+No search can prove that columns are independent, and three versions had each erased another pattern. A check on the holdout cannot help either, since a new pattern is not in it. So swapping is removed.
+
+## An L1 penalty
+
+A penalty creates no false record. The same measure of memorization, over all numeric columns, set its strength. The first table has single simulations of six banks of about 250 frauds, with 22 correlated columns,
+on tuning seeds. In "signs", a quarter of the frauds are a mismatch of two signs. Cells are the final AUPRC, and the peak is 37 in the first column.
+
+| Regularizer | Correlated | Signs |
+|---|---|---|
+| None, but for swaps in the few independent columns | 26.0 | 45.4 |
+| Noise with the legitimate records' covariance | 34.8 | |
+| Weight decay on both hidden layers | 37.4 | 37.7 |
+| Weight decay on the first layer | 37.5 | 36.5 |
+| A penalty that spares large weights | 34.7 | 52.5 |
+| L1 on the weights of numeric features: per step, 1% of their initial deviation | 37.7 | 50.8 |
+
+The L1 penalty then ran on fresh seeds. Runs with a star also swapped, in both columns.
+
+| Run | Without | With |
+|---|---|---|
+| Those banks with a product of two dense directions\*; with unequal sizes\*; with 1M parameters\* | 25.2; 30.5; 26.5 | 33.8; 37.0; 37.3 |
+| With independent columns; with a pattern of one bank and Adam | 24.3; 44.3 | 29.5; 49.5 |
+| Real processes, six runs on the third tester's data, against its runs without swaps | 41.5, 58.6, 54.1, 51.3, 57.3, 47.4 | 43.2, 63.2, 56.2, 51.2, 55.9, 47.4 |
+| 12 trainers on `payments`\*, `clusters`\* and `journeys`\*; six on the ULB data\* | 54.5, 77.0, 89.5; 81.9 | 54.7, 78.2, 89.5; 81.5 |
+| 50 trainers on `payments`\* and `issuers`\* | 46.4, 25.7 | 46.8, 25.4 |
+| **12 trainers on `issuers`,** three seeds and a second batch seed; the first for 2,000 s | 34.6, 27.1, 30.7, 33.5; 36.4 | **32.6, 26.4, 29.5, 31.3; 33.7** |
+
+It removes most of the fall, but costs a small consortium on `issuers` 1 to 3 points, also in the long run. Two further seeds with swaps lost 2.0 and gained 0.2. The measure does not tell the two apart, since that model also memorizes while it still improves. Two refinements failed:
+
+- At 0.4%, half of the fall returned, and two `issuers` runs still lost 1.9 and 0.8.
+- At 2%, but only while the trainer's own held-out AUPRC is below its peak, the falls were about 1 point, and three `issuers` runs lost 1.9 to 4.6. A few frauds often show a fall by chance.
+
+So it was not merged. It remains the best candidate for data with many weak numeric columns. It does not apply to `standin.toml`, whose trainers have too many frauds in all, and whose fall was not studied again.
+
+**Tests.** In `tests/testbed/test_honest_runs.py`, `test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time` is expected to fail.
+`test_combination_of_two_rare_flags_that_no_legitimate_record_has_is_learned_from_few_frauds` has an AUPRC of 70, and had 42 with swapping. `test_mismatch_of_two_related_columns_is_learned_from_few_frauds` guards against its first version.

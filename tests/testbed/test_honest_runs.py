@@ -92,28 +92,32 @@ def generate_wide_records(rng, row_count):
     return dataclasses.replace(records, numeric=np.hstack([records.numeric, columns]))
 
 
-def measure_decline_with_few_frauds(is_evaluating, are_columns_related=False):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
+@pytest.mark.parametrize("are_columns_related", [False, True])
+def test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time(are_columns_related):
     rng = np.random.default_rng(0)
     datasets, test = [generate_wide_records(rng, 15_000) for _ in range(6)], generate_wide_records(rng, 100_000)
     for records in (*datasets, test):
         records.numeric[:, 2:] += are_columns_related * records.numeric[:, 1:2] / 2
     schema = replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
     fields = {"bank_count": 6, "trainers_per_bank": 1, "are_record_counts_declared": False, "duration_seconds": 600.0}
-    return measure_decline(simulate_banks(datasets, test, schema, is_evaluating=is_evaluating, **fields))
+    assert measure_decline(simulate_banks(datasets, test, schema, is_evaluating=True, **fields)) < 0.02
 
 
-def test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time():
-    assert measure_decline_with_few_frauds(is_evaluating=True) < 0.02
+def test_combination_of_two_rare_flags_that_no_legitimate_record_has_is_learned_from_few_frauds():
+    def generate_flagged_records(row_count, pattern_share):
+        records, draws = generate_wide_records(rng, row_count), rng.random(row_count)
+        is_pattern = draws > 1 - pattern_share
+        records.numeric[:, 2], records.numeric[:, 3] = (draws < 0.02) | is_pattern, (draws // 0.02 == 1) | is_pattern
+        records.labels[is_pattern], records.patterns[is_pattern] = True, 1
+        return records
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
-def test_consortium_with_few_frauds_and_no_holdout_does_not_get_worse_with_time():
-    assert measure_decline_with_few_frauds(is_evaluating=False) < 0.02
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
-def test_consortium_with_few_frauds_and_related_columns_does_not_get_worse_with_time():
-    assert measure_decline_with_few_frauds(is_evaluating=True, are_columns_related=True) < 0.02
+    rng, schema = np.random.default_rng(0), replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
+    datasets = [generate_flagged_records(10_000, 0.0005) for _ in range(4)]
+    test = generate_flagged_records(100_000, 0.002)
+    test = test.select_rows(test.patterns != 0)
+    fields = {"bank_count": 4, "trainers_per_bank": 1, "duration_seconds": 400.0, "checkpoint_count": 1}
+    assert simulate_banks(datasets, test, schema, is_evaluating=True, **fields).average_metric("auprc", "final") > 0.55
 
 
 def test_mismatch_of_two_related_columns_is_learned_from_few_frauds():

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -74,19 +74,15 @@ class BatchSampler:
         self._is_supported = _find_supported_categories(dataset, self.fraud_rows)
 
     def draw_batches(
-        self,
-        model: FraudModel,
-        batch_count: int,
-        defence: TriggerDefence | None = None,
-        swap_probabilities: Floats | None = None,
+        self, model: FraudModel, batch_count: int, defence: TriggerDefence | None = None
     ) -> Iterator[Batch]:
-        """With its column's entry of `swap_probabilities`, a value is that of a random record of the same class."""
         prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(self._labels))
         for start in range(0, batch_count, prefetch_count):
             rows = self._draw_rows(min(prefetch_count, batch_count - start))
-            records, counts, is_supported = self._select_records(rows, swap_probabilities)
+            counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
-            is_released = is_visible & is_supported
+            is_released = is_visible & self._is_supported.take(rows, axis=0)
+            records = self.dataset.select_rows(rows.ravel())
             if defence is not None and defence.has_triggers:
                 categories, records = records.categorical, augment_records(defence, records)
                 is_rewritten = (records.categorical != categories).reshape(counts.shape)
@@ -101,33 +97,6 @@ class BatchSampler:
 
     def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:
         return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
-
-    def _select_records(
-        self, rows: NDArray[np.uint32], swap_probabilities: Floats | None
-    ) -> tuple[Dataset, NDArray[np.uint8], NDArray[np.bool_]]:
-        """Also return each category's count and support, indexed [batch, position, column]."""
-        records = self.dataset.select_rows(rows.ravel())
-        counts, is_supported = self._category_counts.take(rows, axis=0), self._is_supported.take(rows, axis=0)
-        if swap_probabilities is not None:
-            numeric_probabilities, category_probabilities = np.split(swap_probabilities, [records.numeric.shape[1]])
-            self._swap_values(numeric_probabilities, (records.numeric, self.dataset.numeric))
-            self._swap_values(
-                category_probabilities,
-                (records.categorical, self.dataset.categorical),
-                (counts, self._category_counts),
-                (is_supported, self._is_supported),
-            )
-        return records, counts, is_supported
-
-    def _swap_values(self, probabilities: Floats, *pairs: tuple[NDArray[Any], NDArray[Any]]) -> None:
-        """Overwrite the same random entries of each pair's batches with those of the same rows of its source."""
-        indices = np.flatnonzero(self._rng.random(pairs[0][0].shape, np.float32) < probabilities)
-        positions, columns = np.divmod(indices, len(probabilities))
-        is_fraud, rows = positions % len(self._labels) < self._fraud_count, np.empty(len(indices), np.intp)
-        for mask, class_rows in ((is_fraud, self.fraud_rows), (~is_fraud, self.legitimate_rows)):
-            rows[mask] = class_rows.take(self._rng.integers(len(class_rows), size=np.count_nonzero(mask)))
-        for batches, source in pairs:
-            batches.put(indices, source[rows, columns])
 
     def _compute_bank_offset(self) -> float:
         """Balanced batches would otherwise erase the differences between the banks' fraud rates."""

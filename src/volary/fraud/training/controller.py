@@ -2,10 +2,8 @@
 
 from collections.abc import Callable
 
-from volary.fraud.input.dataset import Dataset
 from volary.fraud.training.anchoring import FIRST_STRICT_VERSION, MIN_BANK_COUNT, MIN_RECORD_COUNT, RowAnchor
 from volary.fraud.training.optimizer import LocalOptimizer
-from volary.fraud.training.swapping import SwapSchedule
 from volary.fraud.training.update import UpdateBuilder, compute_length_factor
 
 
@@ -24,7 +22,6 @@ class UpdateController:
         self._get_bank_count = get_bank_count
         self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
         self._anchor: RowAnchor | None = None
-        self._swap_schedule = SwapSchedule(optimizer.model)
         self._version = FIRST_STRICT_VERSION
         self._start_step_count = optimizer.step_count
 
@@ -33,17 +30,10 @@ class UpdateController:
         self._optimizer.trainer_count = trainer_count
         self._set_length_factor()
 
-    def set_holdout(self, holdout: Dataset | None) -> None:
-        """Its frauds show how far the model has memorized the trained ones."""
-        self._swap_schedule.set_holdout(holdout)
-
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
-        optimizer = self._optimizer
-        optimizer.update, self._start_step_count = self._builder, optimizer.step_count
-        optimizer.swap_probabilities = self._swap_schedule.measure_probabilities(
-            optimizer.sampler, optimizer.trainer_count
-        )
+        self._optimizer.update = self._builder
+        self._start_step_count = self._optimizer.step_count
 
     def record_version(self, version: int) -> None:
         """The model has moved to `version` since the last call."""
@@ -55,7 +45,7 @@ class UpdateController:
         """Complete the local work in the model."""
         optimizer = self._optimizer
         self._builder.finish_update()
-        optimizer.update, optimizer.swap_probabilities = None, None
+        optimizer.update = None
         if self._is_anchoring():
             if self._anchor is None or self._anchor.sampler is not optimizer.sampler:
                 self._anchor = RowAnchor(optimizer.model, optimizer.sampler)

@@ -96,7 +96,6 @@ class LocalOptimizer:
         self.update: UpdateBuilder | None = None
         """While this is set, the steps are part of an update."""
         self.defence: TriggerDefence | None = None
-        self.swap_probabilities: Floats | None = None
         self._rng = rng
         is_adam = self.config.name == "adam"
         self._moments = np.zeros((2, model.dense.size * is_adam), np.float32)
@@ -145,7 +144,7 @@ class LocalOptimizer:
                 self._apply_gradients(gradient, batch, input_gradient)
 
     def draw_batches(self, batch_count: int) -> Iterator[Batch]:
-        return self.sampler.draw_batches(self.model, batch_count, self.defence, self.swap_probabilities)
+        return self.sampler.draw_batches(self.model, batch_count, self.defence)
 
     def compute_errors(self, logits: Floats, labels: NDArray[np.bool_]) -> Floats:
         """Return the derivative of each record's loss by its logit."""
