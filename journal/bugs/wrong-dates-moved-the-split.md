@@ -13,6 +13,10 @@ When a file is replaced, a newly reserved record counts as trained if the old fi
 
 **Cost.** After a real outage of over three weeks, the window waits for up to two weeks of records. Replacing a file reads its old keys once more, and holds 7 bytes per record until the split is saved.
 
+**Two faults of that fix,** found by independent testers (models). A trainer with 115 days, an outage of 31 and 10 more days did not start after its upgrade, since without the last days no label was final. While such records exist,
+the stored end of the final labels now stays, unless it is after all other records, as a wrong year makes it. And the newest of periodic samples always counted as misdated. A gap must now also be 1.5 times as long as any
+that has many records on both sides, so a long earlier outage can hide a wrong month.
+
 **Still open.** Records that 0.8.0 has trained on cannot return to the holdout. A file with early dates that is absent during one refresh and then returns corrected is not recognized.
 
 **Test.** `tests/fraud/test_split_stability.py`, from `test_late_dates_move_nothing_and_their_correction_leaves_no_trace` on.

@@ -128,6 +128,38 @@ def test_records_after_a_long_outage_move_the_window(tmp_path):
     assert max(get_indices(records.holdout)) > 19_900 and not records.warnings
 
 
+@pytest.mark.parametrize("options", [{}, {"label_maturity_days": 120}])
+@pytest.mark.parametrize("old_day_count", [115, 200])
+def test_upgrade_after_an_outage_keeps_the_final_labels(tmp_path, monkeypatch, old_day_count, options):
+    write_days(tmp_path, range(old_day_count))
+    write_days(tmp_path, range(old_day_count + 31, old_day_count + 41), "b.parquet")
+    with monkeypatch.context() as patch:  # Release 0.8.0 had no such check.
+        patch.setattr("volary.fraud.records.timeline._find_isolated_start", len)
+        expected = load_records(tmp_path, **options)
+    write_previous_release_state(tmp_path, expected.state)
+    for _ in range(2):
+        assert get_indices(load_records(tmp_path, **options).holdout) == get_indices(expected.holdout) != set()
+
+
+def test_upgrade_does_not_keep_the_labels_that_a_wrong_year_made_final(tmp_path, monkeypatch):
+    write_days(tmp_path, range(200))
+    write_days(tmp_path, range(565, 566), "b.parquet")
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.fraud.records.timeline._find_isolated_start", len)
+        write_previous_release_state(tmp_path, load_records(tmp_path, label_maturity_days=60).state)
+    state = load_records(tmp_path, label_maturity_days=60).state
+    assert state.mature_end <= int(FIRST_TIME.astype(int)) // 60 + 140 * MINUTES_PER_DAY
+
+
+@pytest.mark.parametrize("wrong_days", [[], [600]])
+def test_newest_of_periodic_samples_is_not_misdated(tmp_path, wrong_days):
+    for day in [*range(0, 241, 30), *wrong_days]:
+        write_days(tmp_path, range(day, day + 5), f"{day}.parquet")
+    records = load_records(tmp_path, label_maturity_days=0)
+    assert (SplitProblem.MISDATED_RECORDS in list_problems(records)) == bool(wrong_days)
+    assert records.state.window_end // MINUTES_PER_DAY == int(FIRST_TIME.astype(int)) // 86_400 + 244
+
+
 def test_history_that_lies_wholly_after_the_clock_is_split_by_time(tmp_path, set_clock):
     set_clock(-1000)
     write_days(tmp_path, range(50))

@@ -276,6 +276,10 @@ def _plan_times(
 ) -> SplitState:
     configured_days = settings.configured_maturity_days
     maturity_days, mature_end, is_waived = _plan_maturity(configured_days, previous, timeline, is_trainer_split)
+    # Migration: release 0.8.0 counted the records after an outage. A wrong year put its `mature_end` after all others.
+    is_continued = previous is not None and has_same_times and previous.maturity_days == maturity_days
+    if previous and is_continued and timeline.has_isolated_records and previous.mature_end <= timeline.newest_time:
+        mature_end = max(mature_end, min(previous.mature_end, timeline.labelled_end))
     window = timeline.plan_window(settings.fraction, mature_end)
     window_end = min(mature_end, timeline.newest_time)
     identified_end = MISSING_TIME if previous is None else timeline.newest_time

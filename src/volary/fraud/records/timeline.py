@@ -36,6 +36,9 @@ _MAX_FUTURE_SHARE = 0.9
 """If more records are dated after the clock, all dates are shifted or the clock is wrong, so it is ignored."""
 _MIN_GAP_DAYS = 21
 _MIN_GAP_RATIO = 10
+_MIN_INNER_GAP_RATIO = 1.5
+"""To the longest gap that has many records on both sides, as between periodic samples."""
+_MIN_OLDER_SHARE = 0.1
 _MAX_ISOLATED_DAYS = 14
 _MAX_ISOLATED_SHARE = 0.25
 _PENDING_PERIOD_DAYS = 7
@@ -70,6 +73,8 @@ class Timeline:
     """Later records count as misdated, and are not in the sample."""
     max_clock_time: int
     """No correct time is later, in any time zone. UNLIMITED_TIME if the clock is ignored."""
+    has_isolated_records: bool = False
+    """Whether some count as misdated only because they follow a gap. They may also follow a real outage."""
 
     @property
     def newest_time(self) -> int:
@@ -209,8 +214,10 @@ def _find_isolated_start(sorted_times: Times) -> int:
     if not len(gaps := np.diff(days)):
         return len(sorted_times)
     max_count = min(_MAX_ISOLATED_DAYS * float(np.median(counts)), _MAX_ISOLATED_SHARE * len(sorted_times))
-    is_isolated = gaps > max(_MIN_GAP_DAYS, _MIN_GAP_RATIO * float(np.median(gaps)))
-    is_isolated &= len(sorted_times) - starts[1:] < max_count
+    is_last = len(sorted_times) - starts[1:] < max_count
+    inner_gap = gaps[~is_last & (starts[1:] >= _MIN_OLDER_SHARE * len(sorted_times))].max(initial=0)
+    min_gap = max(_MIN_GAP_DAYS, _MIN_GAP_RATIO * float(np.median(gaps)), _MIN_INNER_GAP_RATIO * inner_gap)
+    is_isolated = is_last & (gaps > min_gap)
     return int(starts[1:][is_isolated].min(initial=len(sorted_times)))
 
 
@@ -225,6 +232,6 @@ def create_timeline(times: Times, labels: Labels, stride: int, unix_time: float)
         max_clock_time = UNLIMITED_TIME
     max_time = min(max_clock_time, int(sorted_times[len(rows) * 9 // 10]) + _MAX_DAYS_AHEAD * _DAY)
     sorted_times = sorted_times[sorted_times <= max_time]
-    if (count := _find_isolated_start(sorted_times)) < len(sorted_times):
+    if is_isolated := (count := _find_isolated_start(sorted_times)) < len(sorted_times):
         max_time = int(sorted_times[count - 1]) + _MIN_GAP_DAYS * _DAY
-    return Timeline(sorted_times[:count], labels[rows[:count]], stride, max_time, max_clock_time)
+    return Timeline(sorted_times[:count], labels[rows[:count]], stride, max_time, max_clock_time, is_isolated)
