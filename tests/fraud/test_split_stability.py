@@ -160,6 +160,12 @@ def test_newest_of_periodic_samples_is_not_misdated(tmp_path, wrong_days):
     assert records.state.window_end // MINUTES_PER_DAY == int(FIRST_TIME.astype(int)) // 86_400 + 244
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pending labels cause the same fall of the fraud rate")
+def test_short_history_with_an_early_wave_of_fraud_has_final_labels(tmp_path):
+    write_days(tmp_path, range(150), is_fraud=lambda indices: indices % np.where(indices < 4000, 5, 10) == 0)
+    assert load_records(tmp_path).state.maturity_days == 0
+
+
 def test_history_that_lies_wholly_after_the_clock_is_split_by_time(tmp_path, set_clock):
     set_clock(-1000)
     write_days(tmp_path, range(50))
