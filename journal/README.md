@@ -106,6 +106,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Full-size runs](full-size-runs.md)
 - [Faults at full size, after the speed work](full-size-faults.md)
 - [What the fixes of release 0.7.0 cost](cost-of-the-fixes.md)
+- [The figures of release 0.9.0, measured again](figures-0.9.0.md)
 
 ## The SDK
 
