@@ -16,6 +16,10 @@ A first version excused an absent directory, and a tester (a model) lost updates
 **Two more places,** which a tester (a model) named from the code. The record now has the mount point of `etcd/` too, which may be a volume or a link to one.
 And storage nodes keep such a record in `storage.mounts/`: three that started on bare mount points stated that they lacked every slice, so pending updates were rejected as destroyed.
 
+**The check trusted what it found at the path.** An independent tester of that change (a model) lost an acknowledged update in two ways, each in 2 of 2 runs. A start on a shut-down XFS volume hit a read error while it looked for the log,
+ignored it, and saved `/` as the mount point, so the next start accepted the bare one. And old files below a mount point passed for the log. The check no longer looks for a log: a saved mount point must be one.
+The cost is that moving the data off a volume needs the record deleted, as the error says.
+
 **Limits.** That needs a writable `store.founded/`, and one earlier start of this release. Mount points are found by device, since systemd's sandbox bind-mounts the state directory even when it is bare.
 So a bind mount from the same file system is not recognized, and neither is a container's bind mount of a bare host directory. A test of that would need the privilege to mount.
 

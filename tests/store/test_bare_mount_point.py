@@ -1,8 +1,10 @@
 """A server that starts before its volume is mounted does not report a lost disk."""
 
+import errno
 import os
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -56,6 +58,35 @@ async def test_replica_refuses_to_start_without_a_volume_that_holds_only_etcd(tm
             check_mount_point(config)
         mount_points.add(mount_point.resolve())
         check_mount_point(config)
+    finally:
+        await cluster.aclose()
+
+
+@pytest.mark.parametrize("fault", ["failed_volume", "old_files"])
+async def test_start_without_the_volume_is_refused_and_keeps_the_saved_mount_point(tmp_path, monkeypatch, fault):
+    cluster = Cluster(tmp_path, replica_count=3)
+    try:
+        (directory := (config := cluster.configs[0]).data_directory.resolve()).mkdir(parents=True)
+        mount_points, is_mount, read_status = {directory}, os.path.ismount, os.stat
+        monkeypatch.setattr(os.path, "ismount", lambda path: path in mount_points or is_mount(path))
+        check_mount_point(config)
+        mount_points.clear()  # `ismount` is false after any error.
+
+        def fail_on_volume(path, **options):
+            if Path(path).is_relative_to(directory):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return read_status(path, **options)
+
+        with monkeypatch.context() as patch:
+            if fault == "failed_volume":
+                patch.setattr(os, "stat", fail_on_volume)
+            else:
+                (directory / "etcd" / "member").mkdir(parents=True)
+            with pytest.raises(InputError, match=f"nothing is mounted at {directory}"):
+                check_mount_point(config)
+        shutil.rmtree(directory)
+        with pytest.raises(InputError, match=f"nothing is mounted at {directory}"):
+            check_mount_point(config)
     finally:
         await cluster.aclose()
 

@@ -36,7 +36,6 @@ from volary.store.shards.calls import StorageCalls
 MAX_SERVER_ROSTER_AGE_SECONDS = 30.0
 """With an older roster, the node serves no replica or storage node, since it may have been revoked."""
 
-_LOG_DIRECTORY_NAME = "slices"
 _MAINTENANCE_INTERVAL = 0.5
 _READ_RETRY_INTERVAL = 2.0
 _EXPIRY_INTERVAL = 60.0
@@ -49,7 +48,7 @@ class StorageNode:
         config, layout, membership = follower.config, follower.layout, follower.membership
         self.follower = follower
         self.gateway_monitor = GatewayMonitor(channel)
-        create_directory(log_directory := config.slice_directory / _LOG_DIRECTORY_NAME)
+        create_directory(log_directory := config.slice_directory / "slices")
         self.log = SliceLog(log_directory, layout, config.min_free_disk_bytes)
         context = create_client_context(config.credentials)
         self.calls = StorageCalls(layout, membership, context, follower.client.verifier)
@@ -115,7 +114,7 @@ def _check_mount_point(config: StorageConfig) -> None:
     directory = config.slice_directory
     name = compute_hash(os.fsencode(os.path.abspath(directory)))[:16]
     record_path = config.credentials.private_key.with_suffix(".mounts") / name
-    check_mount_points(record_path, "slice_directory", [directory], directory / _LOG_DIRECTORY_NAME)
+    check_mount_points(record_path, "slice_directory", [directory])
 
 
 async def run_storage_node(

@@ -65,9 +65,9 @@ def _create_chain_error(config: StoreConfig) -> InputError:
 
 
 def check_mount_point(config: StoreConfig) -> None:
-    """Raise InputError for an empty `data_directory` whose volume is not mounted, which would count as a lost disk."""
+    """Raise InputError for a `data_directory` whose volume is not mounted, which would count as a lost disk."""
     record_path, etcd_path = get_founding_record_path(config).with_suffix(".mount"), get_directory_path(config)
-    check_mount_points(record_path, "data_directory", [config.data_directory, etcd_path], etcd_path / "member")
+    check_mount_points(record_path, "data_directory", [config.data_directory, etcd_path])
 
 
 def save_founding_record(config: StoreConfig) -> None:
