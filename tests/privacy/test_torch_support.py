@@ -10,6 +10,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 from torch.nn.utils import prune
+from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
 from tests.support.cluster import run_cluster
@@ -17,6 +18,7 @@ from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, read_me
 from volary import InputError
 from volary.trainer import torch_columns
 from volary.trainer.pytorch import TorchTrainer, mark_private, mark_public, read_shared_tensors
+from volary.trainer.torch_batches import split_rows
 from volary.trainer.torch_columns import InputColumns, create_columns
 from volary.trainer.torch_hashes import CoarseHasher, hash_records
 from volary.trainer.torch_labels import ClassBalance, UnknownLabelsError, read_signs
@@ -678,6 +680,32 @@ def test_linear_layer_with_sparse_inputs_is_guarded_without_a_dense_copy(layout,
     assert np.flatnonzero(update["weight"]).tolist() == [*SUPPORTED_ROWS, ROW_COUNT] and not caplog.text
 
 
+class ScanCounter(TorchDispatchMode):
+    """Counts the operations other than views whose first argument has at least `min_size` entries."""
+
+    def __init__(self, min_size):
+        super().__init__()
+        self.min_size, self.scan_count = min_size, 0
+
+    def __torch_dispatch__(self, function, types, arguments=(), keywords=None):
+        if arguments and isinstance(arguments[0], torch.Tensor) and not function.is_view:
+            self.scan_count += arguments[0].numel() >= self.min_size
+        return function(*arguments, **(keywords or {}))
+
+
+@pytest.mark.filterwarnings("ignore:Sparse CSR tensor support is in beta")
+@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr])
+def test_sparse_batch_is_split_without_a_scan_for_each_record(layout):
+    features = torch.randn(200, 20).relu() * (torch.arange(200) % 199 > 0)[:, None]  # The outer records are empty.
+    batch, indices, scan_counts = features.to_sparse(layout=layout), torch.randperm(200).tolist(), []
+    for selected in (indices[:1], indices):
+        with ScanCounter(len(features)) as counter:
+            records = split_rows(batch, selected)
+        scan_counts.append(counter.scan_count)
+        assert torch.equal(torch.cat(records).to_dense(), features[selected])
+    assert scan_counts[0] == scan_counts[1] > 0
+
+
 def test_compiled_module_runs_once_for_each_call():
     class PenalizedNetwork(nn.Sequential):
         def forward(self, features):
@@ -919,11 +947,13 @@ def train_on_columns(guard, layer, rows=slice(None), mean=0.0):
     return np.flatnonzero(update["t"][0, : RARE + 1]).tolist()
 
 
-def test_one_hot_layer_stays_guarded_after_its_scale_changes(caplog):
+@pytest.mark.parametrize("is_inference_mode", [False, True])
+def test_one_hot_layer_stays_guarded_after_its_scale_changes(is_inference_mode, caplog):
     def compute_update(mean):
         features = torch.cat([functional.one_hot(merchants, 20) - mean, amounts[:, None]], 1)
         functional.binary_cross_entropy_with_logits(layer(features)[:, 0], labels).backward()
-        guard.withhold_rows({"t": layer.weight}, update := {"t": np.ones((1, 21), np.float32)})
+        with torch.inference_mode(is_inference_mode):
+            guard.withhold_rows({"t": layer.weight}, update := {"t": np.ones((1, 21), np.float32)})
         return np.flatnonzero(update["t"]).tolist()
 
     (amounts, merchants), labels = create_batch()
@@ -942,6 +972,80 @@ def test_one_hot_layer_stays_guarded_if_its_scale_changes_before_the_first_updat
         columns.add_inputs(inputs - shift, True)
     columns.follow_scale()
     assert columns.find_indicators().all()
+
+
+def add_batches(columns, inputs):
+    """Return whether the update after two batches of `inputs` finds a new scale."""
+    for _ in range(2):
+        columns.add_inputs(inputs, True)
+    return columns.follow_scale()
+
+
+def test_rare_flags_that_become_continuous_reset_the_counts_once():
+    columns = InputColumns(inputs := torch.eye(200))
+    add_batches(columns, inputs)
+    assert [add_batches(columns, torch.randn(200, 200)) for _ in range(4)] == [True, False, False, False]
+    assert not columns.find_indicators().any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="batch statistics also change between all updates")
+def test_one_hot_layer_stays_guarded_if_its_scale_changes_before_two_consecutive_updates():
+    columns = InputColumns(inputs := torch.eye(200))
+    for shift in (0, 0.01, 0.02):
+        add_batches(columns, inputs - shift)
+    assert columns.find_indicators().all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under half of the rare indicators move")
+def test_one_hot_layer_stays_guarded_after_its_scale_changes_if_most_categories_are_absent():
+    columns = InputColumns(inputs := functional.pad(torch.eye(200), (0, 300)))
+    for shift in (0, 0.01):
+        add_batches(columns, inputs - shift * inputs.any(0))
+    assert columns.find_indicators().all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first 1,000 records are repeated")
+def test_standardized_column_that_appears_late_is_omitted_from_a_compiled_layer():
+    torch.compiler.reset()
+    compiled = torch.compile(model := nn.Sequential(nn.Linear(ROW_COUNT + 1, 1)), backend="aot_eager")
+    (amounts, merchants), labels = create_batch()
+    columns = encode_merchants(merchants)
+    features = torch.cat([columns - columns.mean(0), amounts[:, None]], 1)
+    with open_guard(model) as guard:
+        for rows in [merchants != FEW_FRAUDS] * 3 + [slice(None)] * 3:
+            functional.binary_cross_entropy_with_logits(compiled(features[rows])[:, 0], labels[rows]).backward()
+            guard.withhold_rows({"t": model[0].weight}, update := {"t": np.ones((1, ROW_COUNT + 1), np.float32)})
+    assert np.flatnonzero(update["t"]).tolist() == [*SUPPORTED_ROWS, ROW_COUNT]
+
+
+class NormalizedNetwork(nn.Module):
+    def __init__(self, is_affine):
+        super().__init__()
+        self.table, self.norm = nn.Embedding(ROW_COUNT, 2), nn.BatchNorm1d(21, affine=is_affine)
+        self.output = nn.Linear(23, 1)
+
+    def forward(self, features, merchants):
+        return self.output(torch.cat([self.norm(features), self.table(merchants)], 1))[:, 0]
+
+
+@pytest.mark.parametrize("is_affine", [False, True])
+def test_batch_normalization_of_one_hot_columns_is_no_change_of_scale(is_affine, caplog):
+    """The first update follows a single batch, in which each normalized column has two values."""
+    model, ((amounts, merchants), labels) = NormalizedNetwork(is_affine), create_batch()
+    optimizer = torch.optim.Adam(model.parameters())
+    with open_guard(model) as guard:
+        for batch_count in (1, 4, 4, 4, 4):
+            for _ in range(batch_count):
+                countries = torch.multinomial(torch.tensor([200.0] + [1.0] * 19), len(labels), True)
+                features = torch.cat([functional.one_hot(countries, 20), amounts[:, None]], 1)
+                guard.observer.announce_batch(model, [amounts, merchants], [features, merchants], labels)
+                create_loss(model)((features, merchants), labels).backward()
+                optimizer.step()
+            tensors = dict(model.named_parameters())
+            update = {name: np.ones(tensor.shape, np.float32) for name, tensor in tensors.items()}
+            guard.withhold_rows(tensors, update)
+    assert np.flatnonzero(update["table.weight"].any(1)).tolist() == SUPPORTED_ROWS
+    assert update["output.weight"].all() and not caplog.text
 
 
 @pytest.mark.parametrize(("record_count", "mean"), [(12, 0.0), (64, 0.0), (64, 0.1)])

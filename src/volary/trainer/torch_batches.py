@@ -359,7 +359,14 @@ def split_rows(tensor: torch.Tensor, indices: list[int]) -> Sequence[torch.Tenso
     if tensor.layout == torch.strided:
         return tensor[indices].split(1)  # type: ignore[no-untyped-call, no-any-return]
     entries = coalesce_entries(tensor)
-    return [entries.narrow_copy(0, index, 1) for index in indices]
+    (rows, columns), values = entries.indices(), entries.values()
+    offsets = torch.searchsorted(rows, torch.arange(len(tensor) + 1, device=rows.device)).tolist()
+    coordinates, shape = torch.stack([torch.zeros_like(rows), columns]), (1, tensor.shape[1])
+    spans = (slice(offsets[index], offsets[index + 1]) for index in indices)  # `narrow_copy` scans all entries.
+    return [
+        torch.sparse_coo_tensor(coordinates[:, span].clone(), values[span].clone(), shape, check_invariants=False)
+        for span in spans
+    ]
 
 
 def has_records(leaf: Any) -> bool:

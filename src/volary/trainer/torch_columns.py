@@ -31,7 +31,7 @@ class InputColumns:
         self._has_training_call = False
         self._last_inputs = inputs.detach()
         self._earlier_indicators = np.zeros(inputs.shape[-1], np.bool_)
-        """From before their scale changed."""
+        """From before their scale changed. While such a column is constant, it is no bias."""
         self._rare_indicators = self._earlier_indicators
         """At the last call of `follow_scale`."""
 
@@ -56,16 +56,22 @@ class InputColumns:
             self.record_count += len(deviations)
 
     def follow_scale(self) -> bool:
-        """Return whether most rare indicators have left their baseline, as after a scaler's fit, and start again."""
+        """Return whether most rare indicators have left their baseline, as after a scaler's fit, and start again.
+
+        Only columns that have kept two values over several batches count, since batch statistics scale each anew.
+        """
         if self._rare_indicators.any():
             has_moved = (_flatten_inputs(self._last_inputs).to(self._baseline) != self._baseline).all(0).cpu().numpy()
             moved_count = np.count_nonzero(has_moved & self._rare_indicators)
             if moved_count >= max(_MIN_MOVED_COUNT, np.count_nonzero(self._rare_indicators) / 2):
                 self._earlier_indicators = self._earlier_indicators | self._rare_indicators
-                self._reset_counts(self._last_inputs)
-                self.add_inputs(self._last_inputs, self._has_training_call)
+                self._rare_indicators = np.zeros_like(self._rare_indicators)
+                with torch.inference_mode(False):  # `add_inputs` updates the new counts in place.
+                    self._reset_counts(self._last_inputs)
+                    self.add_inputs(self._last_inputs, self._has_training_call)
                 return True
-        self._rare_indicators = self.find_rare_indicators()
+        if self.record_count > self._last_inputs.shape[:-1].numel():
+            self._rare_indicators = self.find_rare_indicators()
         return False
 
     def find_reads(self, inputs: torch.Tensor) -> NDArray[np.bool_]:
@@ -76,8 +82,8 @@ class InputColumns:
         """A constant other than 0 stands for a bias, or for a standardized category that only other ranks have."""
         is_indicator = self._sums >= _MIN_INDICATOR_RATIO * self._counts * self._peaks
         is_absent = (self._baseline > -1) & (self._baseline <= 0) if is_distributed() else self._baseline == 0
-        is_indicator &= (self._counts > 0) | is_absent
-        return np.asarray(is_indicator.cpu().numpy() | self._earlier_indicators)
+        is_category = ((self._counts > 0) | is_absent).cpu().numpy() | self._earlier_indicators
+        return np.asarray(is_indicator.cpu().numpy() & is_category)
 
     def find_undecided_indicators(self) -> NDArray[np.bool_]:
         """Return those with few reads, while there are too few records for any to be rare."""
