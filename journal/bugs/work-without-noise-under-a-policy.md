@@ -22,3 +22,20 @@ by copies and by outliers, and compares one record's values at every trained lay
 **Cost.** Under a policy, each step has four more forward passes without gradients, and each claim, step, submit and new version reads all tensors once or twice. One such pass took 17 and 48 ms of CPU time at 50M parameters, in two runs.
 
 **Tests.** `tests/privacy/test_private_work.py` reads the head for 13 kinds of layer and four histories of claims.
+
+## Why a step of `claim_budget` without noise cannot be refused
+
+The caller computes the step, and the trainer sees its result. Loop A adds secret Gaussian noise z to the clipped sum. Loop B adds no noise, but a fixed, public vector that equals z, outside autograd. Records, gradients and parameters are equal bit for bit.
+A is private and must pass, while B's update determines the clipped sum. Since z can have any value, every step is a possible step of a private loop. A statistical test needs the clipping norm, the learning rate and the optimizer, which the trainer is not told.
+
+**Failed attempt.** Refusing a step that is parallel to autograd's gradient would catch the plainest mistake. These are its cosines for a logistic regression with 100 features, 4,096 records and a noise multiplier of 1, over 200 seeds:
+
+| Step | Cosine |
+|---|---|
+| SGD without noise | 1.00 |
+| Signs, as in Adam's first step, without noise | 0.59 to 0.72 |
+| Clipped, without noise | 0.53 to 0.71 |
+| Clipped, with noise | 0.54 to 0.71 |
+
+Only plain SGD is separable. The fix is to remove `claim_budget` from the public interface, and to take each record's gradient, so that the trainer clips, adds the noise and writes the step, as `PrivateOptimizer` does.
+`test_step_of_a_claim_without_noise_is_refused` is the expected failure.
