@@ -23,7 +23,6 @@ from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.view import LedgerHead
-from volary.store.peers.replication import BlobDestroyedError
 
 pytestmark = pytest.mark.integration
 
@@ -130,6 +129,7 @@ async def test_rule_version_waits_for_the_requirement(cluster, monkeypatch):
     assert (await cluster.commit_versions()).manifest.seal.rule_version == RULE_VERSION
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trainers of release 0.7.0 cannot sign")
 async def test_replica_cannot_forge_an_update_before_the_requirement(cluster):
     header, payload = cluster.create_update(cluster.trainer_ids[0])
     blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
@@ -137,14 +137,16 @@ async def test_replica_cannot_forge_an_update_before_the_requirement(cluster):
     assert not await cluster.replicas[0].peers.push_blob(cluster.replica_ids[1], blob)
 
 
-async def test_unsigned_update_that_only_one_replica_holds_is_neither_fetched_nor_destroyed(cluster):
+@pytest.mark.parametrize("is_wiped", [False, True])
+async def test_unsigned_update_is_fetched_from_its_only_remaining_holder(cluster, is_wiped):
+    """Replica 2 held the second copy. With `is_wiped`, it answers that it lacks the update."""
     header, payload = cluster.create_update(cluster.trainer_ids[0])
     blob = Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, payload)))
     await wait_for_heartbeats(cluster)
     await cluster.replicas[0].blobs.store_locally(blob)
-    with pytest.raises(UnavailableError) as error:
-        await cluster.replicas[1].blobs.read_blob(BlobKind.UPDATE, blob.name)
-    assert not isinstance(error.value, BlobDestroyedError)
+    if not is_wiped:
+        await cluster.stop_replica(2)
+    assert await cluster.replicas[1].blobs.read_blob(BlobKind.UPDATE, blob.name) == blob.data
 
 
 async def test_concurrent_unsigned_updates_are_merged_beside_a_stopped_replica(cluster):

@@ -108,7 +108,7 @@ def _find_outage(status: Status) -> Iterator[Problem]:
 
 def _find_alarms(status: Status) -> Iterator[Problem]:
     if status.accepts_unsigned_updates:
-        title, detail = "one replica can forge commits", "end the upgrade with `volary consortium require-certificates`"
+        title, detail = "one replica can forge updates", "end the upgrade with `volary consortium require-certificates`"
         yield Problem(ProblemCode.CERTIFICATES_NOT_REQUIRED, Severity.WARNING, title, detail)
     if status.lost_roster_hashes:
         detail = "the store refuses those certificates; an admin must run `volary store restore merge`"

@@ -30,7 +30,6 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Member, Role, Roster, Signed
-from volary.protocol.update import read_envelope_signature
 from volary.store.blobs.directory import Blob
 from volary.store.ledger.membership import Membership
 from volary.store.peers.limits import (
@@ -75,10 +74,6 @@ class _Push(NamedTuple):
     """The peer's stalls before the push was queued. It is dropped after a further one, instead of stalling too."""
 
 
-def _is_unsigned_update(blob: Blob) -> bool:
-    return blob.kind is BlobKind.UPDATE and read_envelope_signature(blob.data) is None
-
-
 def _is_large(blob: Blob) -> bool:
     return len(blob.data) >= MAX_PUSH_BYTES // 4
 
@@ -89,7 +84,7 @@ class Peers:
         self._membership = membership
         self._chain_id = chain_id
         self._transport = Transport(context, REPLICA_DNS_NAME)
-        self._push_queues: dict[tuple[str, bool, bool, bool], Batcher[_Push, bool]] = {}
+        self._push_queues: dict[tuple[str, bool, bool], Batcher[_Push, bool]] = {}
         self._pushes: dict[tuple[str, BlobKind, str], asyncio.Future[bool]] = {}
         self._bodies: dict[tuple[BlobKind, str], bytes] = {}
         """Of the requests with one blob, which the pushes to all peers share."""
@@ -225,16 +220,14 @@ class Peers:
         if peer not in reachable_peers and len(reachable_peers) + 1 >= self._membership.majority_size:
             return None
         # Updates have their own queue, so that a backlog of submits cannot delay the commit that drains it.
-        # A peer refuses a whole batch for one unsigned update that it has not received, so each is sent alone.
-        is_unsigned = not self._membership.roster.requires_certificates and _is_unsigned_update(blob)
-        key = (peer, blob.kind is BlobKind.UPDATE, is_large := _is_large(blob), is_unsigned)
+        key = (peer, blob.kind is BlobKind.UPDATE, is_large := _is_large(blob))
         if key not in self._push_queues:
             self._push_queues[key] = Batcher(
                 lambda pushes: self._send_pushes(peer, pushes),
                 concurrency=LARGE_PUSH_CONCURRENCY if is_large else PUSH_CONCURRENCY,
-                max_batch_size=1 if is_unsigned else MAX_PUSH_BYTES,
+                max_batch_size=MAX_PUSH_BYTES,
                 get_size=lambda push: len(push.blob.data),
-                stagger_seconds=0.0 if is_large or is_unsigned else REQUEST_STAGGER_SECONDS,
+                stagger_seconds=0.0 if is_large else REQUEST_STAGGER_SECONDS,
             )
         if (queue := self._push_queues[key]).queued_size >= MAX_QUEUED_BYTES_PER_PEER:
             return None

@@ -70,10 +70,6 @@ class BlobOnNodesError(BlobUnreadableError):
     """Every replica answered that it lacks the update, so only unreachable storage nodes may hold it."""
 
 
-class UnreceivedUpdateError(SignatureError):
-    """The update has no signature, and its trainer has not sent it to this replica."""
-
-
 class ReplicatedBlobs:
     def __init__(
         self,
@@ -265,21 +261,16 @@ class ReplicatedBlobs:
         if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name, True)) is not None:
             return envelope
         peers = self._peers.list_reachable_peers()
-        missing_count, unsigned_copy_count = 1, 0
+        missing_count = 1
 
         async def ask_peer(peer: str) -> bytes | None:
-            nonlocal missing_count, unsigned_copy_count
+            nonlocal missing_count
             with contextlib.suppress(UnavailableError, IntegrityError):
                 data = await self._peers.fetch_resource(peer, f"/v1/peer/blobs/{kind}/{name}", BLOB_LIMITS)
                 if data is not None:
-                    try:
+                    with contextlib.suppress(SignatureError):  # A forged update counts as a missing one.
                         self.verify_peer_blob(Blob(kind, name, memoryview(data)))
                         return data
-                    except UnreceivedUpdateError:
-                        if (unsigned_copy_count := unsigned_copy_count + 1) > 1:  # One of the two peers is honest.
-                            return data
-                    except SignatureError:  # A forged update counts as a missing one.
-                        pass
                 missing_count += 1
             return None
 
@@ -287,8 +278,6 @@ class ReplicatedBlobs:
             return data
         if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name)) is not None:
             return envelope
-        if unsigned_copy_count and missing_count >= self._membership.majority_size:  # The other holder may be wiped.
-            raise BlobMissingError(f"only one reachable replica holds the unsigned update {name}")
         is_destroyed = missing_count > len(self._peers.list_peers())
         is_absent_on_nodes = is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.select_absent([name]))
         raise await self._create_missing_error(kind, name, missing_count, bool(is_absent_on_nodes))
