@@ -74,6 +74,12 @@ def test_each_problem_sets_the_overall_health(field, value, expected):
     assert [health.severity, *(problem.code for problem in health.problems)] == expected.split()
 
 
+def test_full_disks_are_reported_without_a_claim_about_updates():
+    """Storage nodes can still take updates."""
+    (problem,) = assess_health(replace(HEALTHY_STATUS, waiting_for="disk_space")).problems
+    assert problem.title == "too few replicas have free disk space"
+
+
 @pytest.mark.parametrize(
     ("interval", "merged_count", "seconds_since_commit", "expected"),
     [

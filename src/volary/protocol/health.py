@@ -30,7 +30,7 @@ _OUTAGE_TITLES = {
     "recovery": "the store is halted",
     "quorum": "{replica} has no quorum",
     "catch_up": "{replica} has not caught up",
-    "disk_space": "the store refuses updates",
+    "disk_space": "too few replicas have free disk space",
 }
 _REPLICA_STATES = {
     "unreachable": "is unreachable",
