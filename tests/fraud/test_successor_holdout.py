@@ -10,9 +10,10 @@ from tests.fraud.test_commands import run_command
 from tests.fraud.test_local_data import get_indices, write_records
 from tests.fraud.test_scoring import SCHEMAS, start_trainer, write_model, write_trainer_files
 from tests.fraud.test_warm_start import create_model, create_schema
-from volary.cli.successor import _load_warm_start
+from volary.cli.successor import _is_split_changed, _load_warm_start
 from volary.fraud.input.schema import Scaling
 from volary.fraud.model.files import load_model, save_model
+from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.warm_start import change_schema
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.records.split_state import SPLIT_FILE_NAME
@@ -164,3 +165,14 @@ def test_changed_keys_are_reported(tmp_path, capsys, setting, is_reported):
     (schema_path := tmp_path / "schema.toml").write_text(f'categorical_columns = ["a"]\n{setting}')
     _load_warm_start(None, export_path, schema_path, None, [])
     assert ("changes the keys" in capsys.readouterr().out) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("columns", "is_trained", "is_changed"), [("a", True, True), ("a", False, False), ("a b", True, False)]
+)
+def test_split_change_is_found_for_a_model_file(tmp_path, columns, is_trained, is_changed):
+    predecessor = FraudModel(design_model(create_schema("a b", "c"), 9000))
+    predecessor.flat[0] += is_trained
+    save_model(export_path := tmp_path / "export", predecessor, 0)
+    save_model(model_path := tmp_path / "model", FraudModel(design_model(create_schema(columns, "c"), 9000)), 0)
+    assert _is_split_changed(export_path, _load_warm_start(None, export_path, None, model_path, [])) == is_changed

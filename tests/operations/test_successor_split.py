@@ -31,10 +31,10 @@ def start_successor(cluster, run_volary, start_store, network):
     copy_credentials(cluster, ROOT_DIRECTORY)
     admin_config, previous_offset = "admin.toml", 0
 
-    def start_next_model(name, columns):
+    def start_next_model(name, columns, settings=""):
         """Start a successor of the last model, and return the paths of its admin's and a trainer's configuration."""
         nonlocal admin_config, previous_offset
-        Path("schema.toml").write_text(f"numeric_columns = {columns.split()}")
+        Path("schema.toml").write_text(f"numeric_columns = {columns.split()}\n{settings}")
         run_volary(f"export {admin_config} head.safetensors")
         port_offset = reserve_successor_ports(cluster, network)
         command = f"consortium create-successor {admin_config} {name} head.safetensors --schema schema.toml"
@@ -50,6 +50,7 @@ def start_successor(cluster, run_volary, start_store, network):
 def count_reserved_records(config_path, row_count=2000):
     indices = np.arange(row_count)
     columns = {"amount": indices * 0.5, "age": indices % 70, "distance": indices % 9, "is_fraud": indices % 20 == 0}
+    columns["time"] = 1_700_000_000 + indices * 20_000
     pq.write_table(pa.table(columns), path := Path("records.parquet").absolute())
     config = TrainConfig(**asdict(load_config(config_path, TrainerConfig)), data=DataConfig(path=path))
     start_and_stop(config)
@@ -70,6 +71,17 @@ def test_successor_without_a_column_holds_out_only_new_records_of_its_first_bank
 def test_second_successor_holds_out_no_record_that_the_first_model_trained_on(cluster, start_successor):
     cluster.call(cluster.commit_versions())
     start_successor("v2", "amount")
+    assert count_reserved_records(start_successor("v3", "amount distance")[1]) == 0
+
+
+def test_successor_that_adds_the_time_column_holds_out_no_trained_record(cluster, start_successor):
+    cluster.call(cluster.commit_versions())
+    assert count_reserved_records(start_successor("v2", "amount age time", 'timestamp_columns = ["time"]')[1]) == 0
+
+
+def test_version_zero_of_a_successor_counts_as_trained(cluster, start_successor):
+    cluster.call(cluster.commit_versions())
+    start_successor("v2", "amount age distance")
     assert count_reserved_records(start_successor("v3", "amount distance")[1]) == 0
 
 

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Annotated
 
+import numpy as np
 import typer
 
 from volary.aggregation.registry import RULE_VERSION
@@ -32,7 +33,7 @@ from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
 from volary.fraud.input.schema import FeatureSchema, normalize_column_name
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
-from volary.fraud.model.network import decode_specification, encode_specification
+from volary.fraud.model.network import FraudModel, decode_specification, encode_specification
 from volary.fraud.model.warm_start import change_schema, find_holdout_columns, is_untrained_reference_model
 from volary.operations.admin_log import open_admin_log
 from volary.operations.lost_rosters import check_no_change_is_lost
@@ -74,12 +75,7 @@ def create_successor_model(
     )
     if roster.privacy and schema is not None:
         _check_record_dates(export, schema)
-    has_other_split = RESPLIT_MARKER in chain_id
-    if schema is not None and exported_version is not None and exported_version[0] > 0:
-        old_schema = load_model(export)[0].specification.schema
-        has_other_split |= bool(
-            _describe_new_holdout(old_schema, decode_specification(initial_model.application).schema)
-        )
+    has_other_split = RESPLIT_MARKER in chain_id or _is_split_changed(export, initial_model)
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version, has_other_split)
     with report_system_errors():
         paths = create_successor(plan, admin.credentials, roster, chain_id, initial_model)
@@ -112,8 +108,9 @@ async def _fetch_predecessor(
 def _check_record_dates(export: Path, schema_path: Path) -> None:
     """A record's date selects its lifetime. With several timestamp columns, each trainer has to name its own."""
     old_schema = load_model(export)[0].specification.schema
-    old_columns, columns = old_schema.timestamp_columns, load_new_schema(schema_path, old_schema).timestamp_columns
-    old_keys, keys = ({normalize_column_name(name) for name in names} for names in (old_columns, columns))
+    schema = load_new_schema(schema_path, old_schema)
+    old_columns, columns = old_schema.timestamp_columns, schema.timestamp_columns
+    old_keys, keys = _get_timestamp_keys(old_schema), _get_timestamp_keys(schema)
     if len(old_keys) <= 1 and len(keys) <= 1 and keys != old_keys:
         raise InputError(
             f"`timestamp_columns` changes from {list(old_columns)} to {list(columns)}, which gives the records other"
@@ -121,8 +118,22 @@ def _check_record_dates(export: Path, schema_path: Path) -> None:
         )
 
 
+def _is_split_changed(export: Path, initial_model: InitialModel) -> bool:
+    """Return whether a new split for `initial_model` can hold out records that `export` has trained on."""
+    try:
+        schema = decode_specification(initial_model.application).schema
+        predecessor, _ = load_model(export)
+    except InputError:  # Only the reference model has a split.
+        return False
+    old_schema = predecessor.specification.schema
+    if schema == old_schema or _describe_new_holdout(old_schema, schema) is None:
+        return False
+    # The version number cannot tell: a successor's version 0 is trained.
+    return not np.array_equal(predecessor.flat, FraudModel(predecessor.specification).flat)
+
+
 def _describe_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> str | None:
-    """Return None if every record keeps its fingerprint."""
+    """Return None if every record keeps its fingerprint and its default time."""
     if find_holdout_columns(old_schema, schema) != (schema.holdout_columns or schema.feature_columns):
         return (
             "The successor holds out other records than its predecessor. The present ones count as trained, so"
@@ -133,7 +144,16 @@ def _describe_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> s
             "`category_format` or `boolean_letters` changes the keys of some spellings. Those categories are learned"
             " again. A trainer without its predecessor's holdout_split counts all present records as trained."
         )
+    if _get_timestamp_keys(old_schema) != _get_timestamp_keys(schema):
+        return (
+            "`timestamp_columns` changes, and so can the column by which the holdout is split. A trainer without its"
+            " predecessor's holdout_split counts all present records as trained."
+        )
     return None
+
+
+def _get_timestamp_keys(schema: FeatureSchema) -> set[str]:
+    return {normalize_column_name(name) for name in schema.timestamp_columns}
 
 
 def _get_key_settings(schema: FeatureSchema) -> tuple[int, bool | None]:
