@@ -48,7 +48,7 @@ def test_untrusted_directory_never_starts_and_is_discarded_only_with_a_quorum():
 def test_cluster_is_created_only_if_every_replica_answers_that_it_is_initialized():
     initialized = create_initialized("peer")
     for others in itertools.product([None, EMPTY, SUSPECT, initialized, create_trusted(), SERVING], repeat=2):
-        is_expected = set(others) == {initialized}
+        is_expected = others == (initialized, initialized)
         assert (decide([create_initialized("own"), *others], waited_seconds=1e9) is Action.BOOTSTRAP) == is_expected
 
 
