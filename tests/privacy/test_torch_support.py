@@ -749,7 +749,7 @@ def test_standardized_column_that_appears_late_is_an_indicator():
     assert columns.find_rare_indicators().tolist() == [True, False]
 
 
-SHORT_SEQUENCES = pytest.mark.xfail(strict=True, raises=(AssertionError, InputError), reason="few positions are read")
+SHORT_SEQUENCES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="few positions are read")
 
 
 @pytest.mark.parametrize("max_length", [50, pytest.param(20, marks=SHORT_SEQUENCES)])

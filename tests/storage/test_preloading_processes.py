@@ -62,7 +62,9 @@ async def test_versions_are_recomputable_after_faults_between_the_preload_and_th
     parameters = Parameters(BUFFER_SIZE, max_byzantine_count=0)
     async with ProcessCluster(tmp_path, 4, trainer_ids=trainer_ids, parameters=parameters) as cluster:
         update_ids = await cluster.submit_updates(trainer_ids[:-1])
-        for path in cluster.get_slice_directory(0).glob("slices/*.log"):
+        log_paths = list(cluster.get_slice_directory(0).glob("slices/*.log"))
+        assert any(path.stat().st_size > 2000 for path in log_paths)
+        for path in log_paths:
             with path.open("r+b") as file:
                 for offset in range(1000, path.stat().st_size - 8, 10_000):
                     os.pwrite(file.fileno(), bytes(8), offset)

@@ -350,6 +350,19 @@ async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, adve
     assert (await download_version(await cluster.connect(cluster.admin_id, 1)))[0].version == 3
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a certificate needs a majority's signatures")
+async def test_running_majority_signs_although_one_of_them_withholds_its_signatures(cluster, adversary):
+    certificate, replica = adversary.replica.signer.certificate, cluster.replicas[1]
+    adversary.replace_method(
+        "confirmations.answer_statements",
+        lambda bodies: asyncio.sleep(0, Answers(certificate, [Verdict.REFUTED] * len(bodies))),
+    )
+    trainer = cluster.trainer_ids[0]
+    statement = Acknowledgement(0, compute_update_id(cluster.create_update(trainer)[0]), trainer, 1, 0)
+    await cluster.stop_replica(2)
+    await replica.certifier.certify(statement, 5.0)
+
+
 @pytest.mark.parametrize("answer", [Verdict.REFUTED, b"no signature"])
 async def test_committer_that_withholds_its_own_signature_waits_for_a_late_signer(cluster, adversary, answer):
     """Replica 2 is outside the ranking, and starts its step only after SPARE_SIGNER_DELAY_SECONDS."""
