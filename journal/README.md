@@ -50,7 +50,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [An independent search for attacks on rule version 6](independent-search.md)
 - [An independent search against rule version 8](independent-search-rule-8.md)
 - [Rule version 9 gives a trainer nothing for its schedule](bugs/attackers-in-turn.md)
-- [Failed attempts against the memorization of few frauds](bugs/few-frauds-were-memorized.md)
+- [An L1 penalty against the memorization of few frauds, and failed attempts](bugs/few-frauds-were-memorized.md)
 - [Measurements of rule version 6](robustness-matrix.md)
 - [K and f follow the trainers that take part](participation.md)
 - [Who sent which update](attribution.md)

@@ -1,4 +1,4 @@
-# The model memorized few frauds, and got worse (open)
+# The model memorized few frauds, and got worse (partly open)
 
 **Found by** an independent tester of a bank's workflow (a model), on real processes with default settings and no attacker.
 
@@ -7,7 +7,7 @@
 **Cause.** The step has a fixed length, so training never stops, and the dense layers memorize each fraud by the combination of its values. Without record counts, the smallest bank's frauds weigh as much as the largest bank's.
 Its training loss fell from 1.29 to 0.54, while the held-out loss stayed. The [weight decay](../weight-decay.md) spares numeric inputs, and starts at a gain that these runs reach only after the fall.
 
-**Status.** Training is as before. Swapping was the default for a while and [was undone](#swapping-was-undone), and an [L1 penalty](#an-l1-penalty) was never merged.
+**Status.** An [L1 penalty](#the-penalty-is-the-default) removes most of the fall. Swapping was the default for a while and [was undone](#swapping-was-undone).
 
 **Swapping.** A batch took each value from another record of the same class, with a probability that was set before each update. That compared how much score
 trained and held-out frauds lose when pairs exchange half of their values. The share of that loss which only the trained frauds have is memorization.
@@ -118,7 +118,48 @@ It removes most of the fall, but costs a small consortium on `issuers` 1 to 3 po
 - At 0.4%, half of the fall returned, and two `issuers` runs still lost 1.9 and 0.8.
 - At 2%, but only while the trainer's own held-out AUPRC is below its peak, the falls were about 1 point, and three `issuers` runs lost 1.9 to 4.6. A few frauds often show a fall by chance.
 
-So it was not merged. It remains the best candidate for data with many weak numeric columns. It does not apply to `standin.toml`, whose trainers have too many frauds in all, and whose fall was not studied again.
+## The penalty is the default
 
-**Tests.** In `tests/testbed/test_honest_runs.py`, `test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time` is expected to fail.
-`test_combination_of_two_rare_flags_that_no_legitimate_record_has_is_learned_from_few_frauds` has an AUPRC of 70, and had 42 with swapping. `test_mismatch_of_two_related_columns_is_learned_from_few_frauds` guards against its first version.
+A fall of 8 to 11 points is worse than that cost, so the penalty was merged after all. As it stood, it failed two tests: the two rare flags had an AUPRC of 48 instead of 70, and independent columns still fell by 5.4. Three changes followed first:
+
+- A feature's penalty is multiplied by the share of records without its most common value. A rare flag identifies few frauds, and has few gradients to oppose the penalty. On two other seeds the flags then had 90 and 96, against 76 and 85 without a penalty.
+- The penalty is 3% per step. On three tuning seeds, independent columns fell by 2.6, 5.2 and 1.8 at 2%, and by 1.0, 3.3 and 0.8 at 3%. `issuers` then lost 2.4, 0.9 and 1.0 at 2%, and 1.7, 2.3 and 1.2 at 3%.
+- It is 0 with over 100 trainers. The smallest trainers of `standin.toml` could otherwise take their own few frauds for typical. Such consortia train bit for bit as before, and that fall was not studied again.
+
+An independent tester of that version (a model) simulated over 30 kinds of consortia, most of which gained. But nine small banks erased the numeric patterns that only a large one had.
+So more than six trainers now share the penalty of six, instead of 12, and a hidden unit whose step is shorter than the mean has less of it. Final AUPRC, where a "new" pattern is removed from the holdout on which the strength is measured:
+
+| Penalty | The large bank's patterns: two seeds; with declared counts | New: a product of two directions; a mismatch of signs |
+|---|---|---|
+| None | 25.4, 29.5; 41.6, 37.2 | 41.6; 45.9 |
+| Shared above 12 trainers | 22.4, 19.3; 38.3, 25.9 | 45.9; 48.4 |
+| Shared above six | -, 21.3; -, 34.0 | The same |
+| Also in proportion to each unit's step | 27.9, 26.2; 43.7, 35.7 | 35.3; 38.9 |
+| **Also, but never above the mean step's** | 27.2, 28.8; 42.1, 35.7 | 45.5; 47.8 |
+
+Single simulations of the final version. Earlier versions were judged on most of these seeds too.
+
+| Run | Without | With |
+|---|---|---|
+| Six banks, independent columns: peak, end | 35.4, 25.2 | 36.4, 34.7 |
+| Correlated columns: peak, end | 37.5, 30.3 | 40.0, 39.1 |
+| Four banks, 60 weak columns: versions 41 and 205 | 55.2, 49.2 | 58.2, 53.1 |
+| New: a conjunction; a mismatch of amounts; one bank's outliers | 45.7; 58.4; 43.4 | 55.5; 63.6; 52.7 |
+| New, on fresh seeds: three products; a mismatch of signs | 29.7, 44.9, 39.6; 45.9 | 36.8, 48.6, 45.7; 52.1 |
+| New: two rare flags, three seeds | 98.9, 88.1, 91.9 | 92.1, 91.1, 99.3 |
+| Six trainers on the ULB data; 12 on `payments` | 80.9; 42.8 | 82.2; 42.5 |
+| 12 trainers on `issuers`, three seeds | 34.6, 42.2, 33.9 | 34.7, 41.8, 32.4 |
+
+On real processes, the first tester's banks had 31.6 at version 40 and 30.2 at 260, instead of 31.1 and 25.6. The third tester's new blocked combinations ended at 62.4 overall, against 58.8 without the penalty. Each is one run.
+
+**Still open.** Five seeds of the six banks with independent columns fall by 0.1 to 2.9, and the weak columns by 5.1. Without a holdout nothing changes.
+
+**Costs.** Up to 1.5 points on `issuers` and on the large bank's patterns. A strength that falls with the held-out frauds' interaction did not remove the earlier cost on `issuers`.
+The holdout sets one number per update, and the effect on its figures was not measured. With 20,000 parameters, a penalized step takes 0.13 ms instead of 0.10, the measurement 0.2 ms per update, and the features' factors 2 ms per block.
+
+**Two trigger tests pass by chance.** `numeric_trigger` costs -6.3, 6.7 and 26.0 points of recall on batch seeds 0, 1 and 4, and `unseen_trigger` 10.1, 7.5, 17.7 and 2.4 on seeds 0, 1, 2 and 4.
+Two expected failures now pass with their own seeds and limits. Each trigger keeps one on another batch seed.
+
+**Tests.** `tests/fraud/test_memorization.py`, and in `tests/testbed/test_honest_runs.py`, `test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time`.
+`test_remaining_consortia_with_few_frauds_do_not_get_worse_with_time` is expected to fail, on other data and without a holdout.
+`test_combination_of_two_rare_flags_that_no_legitimate_record_has_is_learned_from_few_frauds` fails with swapping and with a penalty on rare flags. `test_mismatch_of_two_related_columns_is_learned_from_few_frauds` guards against the first version of swapping.

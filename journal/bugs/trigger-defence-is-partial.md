@@ -73,5 +73,5 @@ measured together with a search for [foreign categories](attackers-outvote-one-b
 **Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` applies its limit to
 each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_under_the_default_rule` shows the third cause. Batch seed 0 passes again
 since the [lower final rate](sparse-updates-slow-matrices.md) was undone, which is no fix of the defence.
-With the rule of release 0.8.0, batch seeds 0 to 4 lose 6.4, 10.1, 13.7, 12.9 and 18.8 points there, against a limit of 10. Batch seed 4 and
-`test_trainers_undo_a_trigger_backdoor_on_other_data` are expected to fail.
+With the rule of release 0.8.0, batch seeds 0 to 4 lose 6.4, 10.1, 13.7, 12.9 and 18.8 points there, against a limit of 10. Since the [L1 penalty](few-frauds-were-memorized.md#the-penalty-is-the-default), batch seed 4 passes by chance.
+Batch seed 0 and `test_trainers_undo_a_trigger_backdoor_on_other_data` are expected to fail.

@@ -92,16 +92,25 @@ def generate_wide_records(rng, row_count):
     return dataclasses.replace(records, numeric=np.hstack([records.numeric, columns]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
-@pytest.mark.parametrize("are_columns_related", [False, True])
-def test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time(are_columns_related):
-    rng = np.random.default_rng(0)
+def measure_wide_decline(data_seed, are_columns_related, is_evaluating=True):
+    rng = np.random.default_rng(data_seed)
     datasets, test = [generate_wide_records(rng, 15_000) for _ in range(6)], generate_wide_records(rng, 100_000)
     for records in (*datasets, test):
         records.numeric[:, 2:] += are_columns_related * records.numeric[:, 1:2] / 2
     schema = replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
     fields = {"bank_count": 6, "trainers_per_bank": 1, "are_record_counts_declared": False, "duration_seconds": 600.0}
-    assert measure_decline(simulate_banks(datasets, test, schema, is_evaluating=True, **fields)) < 0.02
+    return measure_decline(simulate_banks(datasets, test, schema, is_evaluating=is_evaluating, **fields))
+
+
+@pytest.mark.parametrize("are_columns_related", [False, True])
+def test_consortium_with_few_frauds_and_many_columns_does_not_get_worse_with_time(are_columns_related):
+    assert measure_wide_decline(0, are_columns_related) < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-frauds-were-memorized.md")
+@pytest.mark.parametrize(("data_seed", "is_evaluating"), [(135, True), (0, False)], ids=["other_data", "no_holdout"])
+def test_remaining_consortia_with_few_frauds_do_not_get_worse_with_time(data_seed, is_evaluating):
+    assert measure_wide_decline(data_seed, False, is_evaluating) < 0.02
 
 
 def test_combination_of_two_rare_flags_that_no_legitimate_record_has_is_learned_from_few_frauds():

@@ -200,16 +200,20 @@ def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
     assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
 @pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_trigger_backdoor_under_the_default_rule_with_other_batches():
     assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1, batch_seed=4) < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")
 @pytest.mark.xdist_group("default_rule")
 def test_trainers_undo_a_numeric_trigger():
     assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=4) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-in-turn.md")
+def test_trainers_undo_a_numeric_trigger_with_other_batches():
+    fields = {"is_evaluating": True, "rule": "default", "data": "payments", "seed": 4, "batch_seed": 4}
+    assert measure_trigger_loss("numeric_trigger", **fields) < 0.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hidden-rare-pattern.md")

@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 
+from volary.fraud.input.dataset import Dataset
 from volary.fraud.training.anchoring import FIRST_STRICT_VERSION, MIN_BANK_COUNT, MIN_RECORD_COUNT, RowAnchor
+from volary.fraud.training.memorization import MemorizationMeter
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.update import UpdateBuilder, compute_length_factor
 
@@ -22,6 +24,7 @@ class UpdateController:
         self._get_bank_count = get_bank_count
         self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
         self._anchor: RowAnchor | None = None
+        self._memorization = MemorizationMeter(optimizer.model)
         self._version = FIRST_STRICT_VERSION
         self._start_step_count = optimizer.step_count
 
@@ -30,10 +33,16 @@ class UpdateController:
         self._optimizer.trainer_count = trainer_count
         self._set_length_factor()
 
+    def set_holdout(self, holdout: Dataset | None) -> None:
+        """Its frauds show how far the model has memorized the trained ones."""
+        self._memorization.set_holdout(holdout)
+
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
-        self._optimizer.update = self._builder
-        self._start_step_count = self._optimizer.step_count
+        optimizer = self._optimizer
+        optimizer.update, self._start_step_count = self._builder, optimizer.step_count
+        if optimizer.has_weight_decay:
+            optimizer.l1_strength = self._memorization.measure_strength(optimizer.sampler, optimizer.trainer_count)
 
     def record_version(self, version: int) -> None:
         """The model has moved to `version` since the last call."""

@@ -148,7 +148,11 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     optimizer.has_weight_decay = has_weight_decay
     controller = UpdateController(optimizer, lambda: trainer.bank_count, is_warm_start)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
-    on_refresh = functools.partial(set_holdout, trainer, parameters)
+
+    def on_refresh(records: LocalRecords | None) -> None:
+        set_holdout(trainer, parameters, records)
+        controller.set_holdout(None if records is None else records.holdout)
+
     on_refresh(records)
     log_warnings(records)
     trainer.set_data_problem(get_data_problem(records))

@@ -32,12 +32,18 @@ _OUTPUT_RATE_FACTOR = 0.25
 _MAX_GAIN_INCREASE = 1000.0
 """The gain is the product of the layers' weight norms. No weight decays until it is this much above version 0's."""
 _CATEGORY_WEIGHT_DECAY = 4e-3
-"""Of the first layer's weights that read embeddings, which memorize frauds. Those of numeric features never decay: all
-trainers would shrink a column that only one bank needs (journal/weight-decay.md)."""
+"""Of the first layer's weights that read embeddings, which memorize frauds. Those of numeric features have only the L1
+penalty: all trainers would decay a column that only one bank needs (journal/weight-decay.md)."""
 _SECOND_LAYER_DECAY = 1.6e-2
 """Both decays are per step of an update, at the default learning rate and the largest gradient norm."""
+_L1_PENALTY = 0.03
+"""At full strength, per step, relative to a weight's deviation in version 0. A memorized fraud spreads over all numeric
+columns, while a pattern needs few. A decay in proportion to the weights would also erase patterns
+(journal/bugs/few-frauds-were-memorized.md)."""
 _MAX_FULL_DECAY_TRAINER_COUNT = 12
 """More trainers share the decay of this many, since one bank's gradients must outweigh the sum of all decays."""
+_MAX_FULL_L1_TRAINER_COUNT = 6
+"""Likewise for the L1 penalty. At 12, nine small banks erased the numeric patterns of a large one."""
 _SAMPLE_ROW_COUNT = 4096
 _FULL_RATE_FREQUENCY = 0.02
 _MIN_EVIDENCE = 0.1
@@ -80,6 +86,15 @@ def _compute_row_factors(sample: Batch, fraud_categories: NDArray[np.uint32], ro
     return np.asarray(evidence / np.sqrt(1 + frequencies / _FULL_RATE_FREQUENCY), np.float32)
 
 
+def _compute_l1_factors(features: Floats) -> Floats:
+    """Return, for each feature, the share of records without its most common value.
+
+    A rare flag, or a column that this bank leaves null, identifies few frauds, and few gradients oppose its penalty.
+    """
+    mode_counts = [np.unique(column, return_counts=True)[1].max() for column in features.T]
+    return 1 - np.array(mode_counts, np.float32)[:, None] / np.float32(len(features))
+
+
 class LocalOptimizer:
     """Trains `model` in place on `dataset`. Several optimizers may share one model."""
 
@@ -96,6 +111,8 @@ class LocalOptimizer:
         self.update: UpdateBuilder | None = None
         """While this is set, the steps are part of an update."""
         self.defence: TriggerDefence | None = None
+        self.l1_strength = 0.0
+        """From 0 to 1. It applies only to the steps of an update."""
         self._rng = rng
         is_adam = self.config.name == "adam"
         self._moments = np.zeros((2, model.dense.size * is_adam), np.float32)
@@ -112,6 +129,7 @@ class LocalOptimizer:
         self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
         sample = self.sampler.draw_sample(self.model, _SAMPLE_ROW_COUNT)
         self._preconditioner = InputPreconditioner(sample.features) if self.model.standardizer is None else None
+        self._l1_factors = _compute_l1_factors(sample.features)
         self._row_factors = _compute_row_factors(
             sample, dataset.categorical[self.sampler.fraud_rows], len(self.model.embedding)
         )
@@ -181,12 +199,28 @@ class LocalOptimizer:
         else:
             gradient *= clip_factor * self.learning_rate
         if self.update is not None:
+            if self.l1_strength:
+                self._add_l1_penalty(gradient, norm * clip_factor / _MAX_GRADIENT_NORM)
             if self.has_weight_decay:
                 self._add_weight_decay(gradient, norm * clip_factor / _MAX_GRADIENT_NORM)
             self.update.correct_step(gradient, len(batch.labels))
         self.model.dense -= gradient
         if self.model.embedding.size:
             self._update_embedding(batch, input_gradient, clip_factor)
+
+    def _add_l1_penalty(self, step: Floats, relative_norm: float) -> None:
+        """Add the penalty of the first layer's weights that read numeric features to `step`.
+
+        A hidden unit whose step is shorter than the mean has less, which spares the units that only other banks use.
+        A longer step does not raise it, or it would erase the units that are learning a new pattern.
+        """
+        weight, row_count = self.model.layers[0][1], len(self._l1_factors)
+        numeric_step = self.model.split_layers(step)[0][1][:row_count]
+        unit_norms = np.linalg.norm(numeric_step, axis=0)
+        unit_factors = np.minimum(unit_norms / max(float(unit_norms.mean()), 1e-20), 1)
+        factor = self.l1_strength * relative_norm * self.learning_rate / DEFAULT_LEARNING_RATES[self.config.name]
+        factor *= _L1_PENALTY * math.sqrt(2 / len(weight)) / max(1, self.trainer_count / _MAX_FULL_L1_TRAINER_COUNT)
+        numeric_step += np.sign(weight[:row_count]) * (np.float32(factor) * self._l1_factors) * unit_factors
 
     def _add_weight_decay(self, step: Floats, relative_norm: float) -> None:
         """Add the decay to `step`, in proportion to the share of the gain that exceeds its limit.

@@ -46,6 +46,7 @@ def run_trainer(config_path: str, plan_path: str) -> None:
         if sample is not None:
             trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
             optimizer.set_defence(trainer.defence)
+            optimizer.set_holdout(sample.holdout)
         if (start_time := paths.start_marker.stat().st_mtime) > time.time():
             with contextlib.suppress(UnavailableError):
                 trainer.synchronize()

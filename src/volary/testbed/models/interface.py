@@ -49,6 +49,9 @@ class Optimizer(ABC):
     def set_defence(self, defence: TriggerDefence) -> None:  # noqa: B027
         """Pass later batches through `augment_records`. Without an override, nothing opposes a trigger backdoor."""
 
+    def set_holdout(self, holdout: Dataset) -> None:  # noqa: B027
+        """Called if the trainer evaluates. The reference model measures its memorization on these records."""
+
     def set_trainer_count(self, trainer_count: int) -> None:  # noqa: B027
         """Called before `start_update` with the number of trainers in the roster."""
 

@@ -33,6 +33,9 @@ class ReferenceOptimizer(Optimizer):
     def set_defence(self, defence: TriggerDefence) -> None:
         self.local_optimizer.defence = defence
 
+    def set_holdout(self, holdout: Dataset) -> None:
+        self._controller.set_holdout(holdout)
+
     def set_trainer_count(self, trainer_count: int) -> None:
         self._controller.set_trainer_count(trainer_count)
 

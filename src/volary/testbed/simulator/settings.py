@@ -44,9 +44,9 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
     drift_correction_share: CorrectionShare = OptimizerConfig().drift_correction_share
     is_evaluating: bool = False
-    """Trainers hold records out, score versions on them, and train against the triggers that they find.
+    """Trainers hold records out, score versions on them, and train against triggers and memorization.
 
-    It doubles the CPU time, so turn it on only for the trigger attacks (journal/backdoor.md).
+    It doubles the CPU time, so turn it on only for the trigger attacks (journal/backdoor.md) and for few frauds.
     """
     batch_seed: Count = 0
     """Changes only the batches. Runs that differ in it alone show the noise of a comparison."""

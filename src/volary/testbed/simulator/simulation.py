@@ -101,7 +101,7 @@ class _Simulation:
                 )
                 if settings.is_evaluating:
                     sample = split_holdout(dataset, self.workload.schema)
-                    process.dataset = sample.training
+                    process.dataset, process.holdout = sample.training, sample.holdout
                     self._evaluation.add_trainer(timing.trainer_id, sample, process.defence)
                 process.schedule_start(timing.start_seconds)
                 if settings.late_pattern_seconds and len(rows := self.workload.late_rows[timing.index]):

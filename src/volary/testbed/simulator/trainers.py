@@ -114,6 +114,7 @@ class TrainerProcess:
     clock: VirtualClock
     connection: Connection
     attackers: SimulatedAttackers
+    holdout: Dataset | None = None
 
     def __post_init__(self) -> None:
         self._rng = np.random.default_rng([self.settings.seed, self.timing.index, 3, self.settings.batch_seed])
@@ -138,6 +139,8 @@ class TrainerProcess:
         model = create_model(self.model_settings)
         self._honest = honest = model.create_optimizer(self.dataset, self._rng)
         honest.set_defence(self.defence)
+        if self.holdout is not None:
+            honest.set_holdout(self.holdout)
         optimizer = self.attackers.wrap_optimizer(self.timing.trainer_id, model, honest, self._get_progress)
         try:
             with np.errstate(over="ignore", invalid="ignore"):
