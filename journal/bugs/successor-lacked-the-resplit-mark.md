@@ -11,4 +11,6 @@ After a column was dropped from version 0 of a successor, it held out 3,976 pres
 
 **Cost.** Without the file, the holdout is empty until new records are final. That includes a trainer whose own `time_column` stays the same, and the successor of an untrained successor with other columns.
 
+**Not fixed.** A successor that 0.8.0 created has no mark, and a bank outside the first roster counts as new, even if it trained the predecessor.
+
 **Test.** `tests/operations/test_successor_split.py` and `test_split_change_is_found_for_a_model_file`.

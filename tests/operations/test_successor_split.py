@@ -68,6 +68,18 @@ def test_successor_without_a_column_holds_out_only_new_records_of_its_first_bank
     assert count_reserved_records(trainer_path, 4000) > 50
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bank outside the first roster counts as new")
+def test_bank_that_rejoins_a_successor_holds_out_no_present_record(cluster, run_volary, start_successor):
+    cluster.call(cluster.commit_versions())
+    bank = (trainer_id := cluster.trainer_ids[1]).partition("/")[0]
+    run_volary(f"consortium revoke admin.toml {trainer_id}")
+    admin_path, _ = start_successor("v2", "amount")
+    shutil.copy(cluster.consortium.directory / "authority.key", admin_path.parent)
+    run_volary(f"consortium request {bank}/returned")
+    run_volary(f"consortium add {admin_path} --bank {bank} {bank}/returned.csr")
+    assert count_reserved_records(Path(f"{bank}/returned-v2.toml")) == 0
+
+
 def test_second_successor_holds_out_no_record_that_the_first_model_trained_on(cluster, start_successor):
     cluster.call(cluster.commit_versions())
     start_successor("v2", "amount")

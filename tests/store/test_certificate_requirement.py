@@ -160,6 +160,7 @@ async def test_concurrent_unsigned_updates_are_merged_beside_a_stopped_replica(c
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a commit needs no certificate yet")
 async def test_replica_cannot_forge_a_commit_before_the_requirement(cluster, monkeypatch):
     parent, adversary = await cluster.commit_versions(), FaultyReplica(cluster.replicas[0], monkeypatch)
+    await wait_for_heartbeats(cluster)
     seal = replace(parent.manifest.seal, version=2)
     data = encode_object(replace(parent.manifest, version=2, parent=parent.head.hash, seal=seal))
     await adversary.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
