@@ -157,6 +157,9 @@ On real processes, the first tester's banks had 31.6 at version 40 and 30.2 at 2
 **Costs.** Up to 1.5 points on `issuers` and on the large bank's patterns. A strength that falls with the held-out frauds' interaction did not remove the earlier cost on `issuers`.
 The holdout sets one number per update, and the effect on its figures was not measured. With 20,000 parameters, a penalized step takes 0.13 ms instead of 0.10, the measurement 0.2 ms per update, and the features' factors 2 ms per block.
 
+**An independent tester (a model)** ran the final version on card data of its own. In 20 pairs of real runs it changed AUPRC by -1.2 to +17, and in 115 simulated pairs by +2.2 on average; six of those lost over 1 point, at most 2.8.
+Weak columns still fell by 6.4 by version 1,000. It also found that the penalty [weakens one bank's wide pattern](penalty-weakens-one-banks-pattern.md).
+
 **Two trigger tests pass by chance.** `numeric_trigger` costs -6.3, 6.7 and 26.0 points of recall on batch seeds 0, 1 and 4, and `unseen_trigger` 10.1, 7.5, 17.7 and 2.4 on seeds 0, 1, 2 and 4.
 Two expected failures now pass with their own seeds and limits. Each trigger keeps one on another batch seed.
 

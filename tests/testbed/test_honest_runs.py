@@ -113,6 +113,28 @@ def test_remaining_consortia_with_few_frauds_do_not_get_worse_with_time(data_see
     assert measure_wide_decline(data_seed, False, is_evaluating) < 0.02
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/penalty-weakens-one-banks-pattern.md")
+def test_l1_penalty_keeps_a_pattern_of_one_bank_that_spans_many_columns(monkeypatch):
+    def generate_shifted_records(row_count, pattern_share):
+        records = generate_wide_records(rng, row_count)
+        is_pattern = rng.random(row_count) < pattern_share
+        records.numeric[is_pattern, 10:] += 1.1
+        records.labels[is_pattern], records.patterns[is_pattern] = True, 1
+        return records
+
+    def measure_pattern_auprc():
+        return simulate_banks(datasets, test, schema, is_evaluating=True, **fields).average_metric("auprc", "final")
+
+    rng, schema = np.random.default_rng(1), replace(SCHEMA, numeric_columns=tuple(f"v{index}" for index in range(22)))
+    datasets = [generate_shifted_records(10_000, 0.004 * (index == 0)) for index in range(4)]
+    test = generate_shifted_records(100_000, 0.005)
+    test = test.select_rows(test.patterns != 0)
+    fields = {"bank_count": 4, "trainers_per_bank": 1, "duration_seconds": 400.0, "checkpoint_count": 1}
+    penalized_auprc = measure_pattern_auprc()
+    monkeypatch.setattr("volary.fraud.training.memorization.MAX_TRAINER_COUNT", 0)
+    assert measure_pattern_auprc() - penalized_auprc < 0.02
+
+
 def test_combination_of_two_rare_flags_that_no_legitimate_record_has_is_learned_from_few_frauds():
     def generate_flagged_records(row_count, pattern_share):
         records, draws = generate_wide_records(rng, row_count), rng.random(row_count)
