@@ -63,4 +63,4 @@ Their wipe had started 13 s late, so that minute also held two losses of the maj
 ## The cost of those fixes with 60 trainers
 
 `benchmarks/time_to_target.py` for 60 s on seeds 4411 to 4413, in turn with release 0.8.0 on a quiet machine. 80% held after 7.1, 7.6 and 7.1 s, against 13.6, 11.8 and 11.1 s for 0.8.0, and 7.2 to 7.6 s before these fixes.
-The acknowledgement p99 was 0.61, 0.20 and 1.26 s, against 0.30, 0.19 and 0.14 s for 0.8.0, and about 0.2 s before these fixes. That was not investigated.
+The acknowledgement p99 was 0.61, 0.20 and 1.26 s, against 0.30, 0.19 and 0.14 s for 0.8.0, and about 0.2 s before these fixes. The values above 1 s are probably [runs whose killed replica was etcd's leader](figures-0.9.0.md#acknowledgements-with-60-trainers).
