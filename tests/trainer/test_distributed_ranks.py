@@ -3,6 +3,8 @@
 import contextlib
 import copy
 import os
+import signal
+import sys
 import types
 from pathlib import Path
 from unittest import mock
@@ -261,6 +263,17 @@ def check_failed_start(config):
         pytest.fail("the trainer started")
 
 
+def check_repeated_closing(config_path):
+    """On one core and without forced switches, gloo's thread often still needs the GIL when the trainer closes."""
+    os.sched_setaffinity(0, {sorted(os.sched_getaffinity(0))[-dist.get_rank()]})
+    sys.setswitchinterval(1)
+    for _ in range(100):
+        signal.alarm(120)  # Its default action needs no GIL.
+        with pytest.raises(InputError), DistributedTrainer(config_path, torch.nn.Linear(3, 1)):
+            pytest.fail("the trainer started")
+    signal.alarm(0)
+
+
 def check_sharded_modules(config):
     if torch.__version__ < "2.6":  # `fully_shard` is not public.
         return
@@ -334,6 +347,11 @@ def test_errors_and_score_functions_block_no_rank(tmp_path, cluster):
         for function in (check_score_function, check_table_support, check_failed_start, check_sharded_modules)
     ]
     torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
+
+
+def test_closing_right_after_a_broadcast_does_not_deadlock(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.multiprocessing.spawn(run_rank, (tmp_path, [(check_repeated_closing, tmp_path / "absent.toml")]), RANK_COUNT)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ranks may train separate models")

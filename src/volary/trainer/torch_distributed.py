@@ -177,9 +177,12 @@ class DistributedTrainer:
         return self._trainer
 
     def _reset_session(self) -> None:
+        # The last reference joins gloo's threads, which need the GIL. In PyTorch 2.4 only the backend's releases it.
+        backend = self._group and self._group._get_backend(torch.device("cpu"))
         if self._group is not None and dist.is_initialized():
             dist.destroy_process_group(self._group)
         self._trainer, self._group, self._is_open = None, None, False
+        del backend
 
     def _call_rank_zero(self, name: str, function: Callable[[], T]) -> T:
         if not self._is_open:
