@@ -658,9 +658,14 @@ def test_hash_of_an_integer_record_is_independent_of_padding(padding):
     assert hash_records([functional.pad(features.flip(0), padding)]).tolist() == hashes[::-1]
 
 
-@pytest.mark.filterwarnings("ignore:Sparse CSR tensor support is in beta")
+UNREAD_LAYOUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its records are not split")
+
+
+@pytest.mark.filterwarnings("ignore:Sparse CS[RC] tensor support is in beta")
 @pytest.mark.parametrize("is_announced", [False, True])
-@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr])
+@pytest.mark.parametrize(
+    "layout", [torch.sparse_coo, torch.sparse_csr, pytest.param(torch.sparse_csc, marks=UNREAD_LAYOUT)]
+)
 def test_linear_layer_with_sparse_inputs_is_guarded_without_a_dense_copy(layout, is_announced, monkeypatch, caplog):
     """The last column has each record's amount."""
 

@@ -5,6 +5,7 @@ import torch
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import create_trainer_config
+from volary import InputError
 from volary.trainer.pytorch import TorchTrainer
 
 pytestmark = pytest.mark.integration
@@ -23,6 +24,12 @@ class MergingLayer(torch.nn.Linear):
 def set_holdout(tmp_path, module):
     with run_cluster(tmp_path) as cluster:
         TorchTrainer(create_trainer_config(cluster), module).set_holdout(torch.ones(20, 2), torch.arange(20) < 5)
+
+
+def test_sparse_holdout_is_refused_with_its_remedy(tmp_path):
+    with run_cluster(tmp_path) as cluster, pytest.raises(InputError, match="to_dense"):
+        trainer = TorchTrainer(create_trainer_config(cluster), torch.nn.Linear(2, 1))
+        trainer.set_holdout(torch.ones(20, 2).to_sparse(), torch.arange(20) < 5)
 
 
 def test_modes_are_restored_through_train(tmp_path):

@@ -356,6 +356,8 @@ def list_tensors(features: Any) -> tuple[torch.Tensor, ...]:
 
 def convert_to_array(values: Any) -> NDArray[Any]:
     tensor = torch.as_tensor(values).detach().cpu()
+    if tensor.layout != torch.strided:
+        raise InputError(f"a tensor has the layout {tensor.layout}, expected a dense one: pass its to_dense()")
     array: NDArray[Any] = (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy()
     return array
 
