@@ -85,3 +85,11 @@ An independent tester (a model) with its own checker found no violation in 103 f
 
 A rolling upgrade from 0.8.0 with the benchmark's defaults kept its data, verified versions 1 to 1,581, and had at most 4.0 s between seals. It exited with 1, since the AUPRC fell steadily from 0.438 to 0.395.
 The fall began while every replica and trainer still ran 0.8.0, so it is probably the decline without attackers. No control was run. With phases of 16 s the benchmark passed.
+
+## On the release's last store code
+
+Another independent tester (a model) checked 26,554 acknowledged updates and 2,974 versions under 229 faults with its own checker, which caught six planted violations. It found no loss, and two stalls on routes that drop large packets, which are fixed.
+After the last change to the store, its load passed again on a fresh seed, with 4,898 merged updates at K = 32 and a longest gap of 13.7 s. So did `faults.toml` (seed 47629) and `storage_faults.toml` (seed 36251).
+Three rolling upgrades from 0.8.0 with faults, by a further tester (a model), lost none of 2,266 acknowledged updates.
+
+One lead from the code was not reproduced in two runs. Before `require-certificates`, an upgraded trainer's signed retry makes a replica refuse its peers' unsigned copy of that update, which could stall commits after a crash.

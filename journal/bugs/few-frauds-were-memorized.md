@@ -150,7 +150,7 @@ Single simulations of the final version. Earlier versions were judged on most of
 | Six trainers on the ULB data; 12 on `payments` | 80.9; 42.8 | 82.2; 42.5 |
 | 12 trainers on `issuers`, three seeds | 34.6, 42.2, 33.9 | 34.7, 41.8, 32.4 |
 
-On real processes, the first tester's banks had 31.6 at version 40 and 30.2 at 260, instead of 31.1 and 25.6. The third tester's new blocked combinations ended at 62.4 overall, against 58.8 without the penalty. Each is one run.
+On real processes, the first tester's banks had 31.6 at version 40 and 30.2 at 260, instead of 31.1 and 25.6. A second run on busy cores had 31.5 and 29.2, which exceeds that tester's limit of 2 points. The third tester's new blocked combinations ended at 62.4 overall, against 58.8 without the penalty, in one run.
 
 **Still open.** Five seeds of the six banks with independent columns fall by 0.1 to 2.9, and the weak columns by 5.1. Without a holdout nothing changes.
 
