@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 import types
+import weakref
 from pathlib import Path
 from unittest import mock
 
@@ -274,6 +275,18 @@ def check_repeated_closing(config_path):
     signal.alarm(0)
 
 
+def check_interrupted_broadcast(config_path):
+    def interrupt(objects, source, group):
+        references.append(weakref.ref(group))
+        dist.barrier()  # Both ranks have created it.
+        raise KeyboardInterrupt
+
+    references, trainer = [], DistributedTrainer(config_path, torch.nn.Linear(3, 1))
+    with mock.patch.object(dist, "broadcast_object_list", interrupt), pytest.raises(KeyboardInterrupt) as held, trainer:
+        pytest.fail("the trainer started")
+    assert held.tb is not None and references[0]() is None
+
+
 def check_sharded_modules(config):
     if torch.__version__ < "2.6":  # `fully_shard` is not public.
         return
@@ -352,6 +365,12 @@ def test_errors_and_score_functions_block_no_rank(tmp_path, cluster):
 def test_closing_right_after_a_broadcast_does_not_deadlock(tmp_path, monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     torch.multiprocessing.spawn(run_rank, (tmp_path, [(check_repeated_closing, tmp_path / "absent.toml")]), RANK_COUNT)
+
+
+def test_exception_from_a_broadcast_does_not_keep_the_group_open(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    calls = [(check_interrupted_broadcast, tmp_path / "absent.toml")]
+    torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ranks may train separate models")

@@ -8,6 +8,7 @@ import contextlib
 import datetime
 import functools
 import os
+import traceback
 import weakref
 from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any, NamedTuple, Self, TypeVar
@@ -202,7 +203,10 @@ class DistributedTrainer:
         if self._group is not None:
             try:
                 dist.broadcast_object_list(replies, 0, self._group)
-            except RuntimeError as cause:
+            except BaseException as cause:
+                traceback.clear_frames(cause.__traceback__)  # They refer to the group.
+                if not isinstance(cause, RuntimeError):
+                    raise
                 raise VolaryError("another rank has closed its DistributedTrainer or has ended") from error or cause
             if replies[0].call_name != name:
                 raise InputError(
