@@ -210,3 +210,11 @@ An independent reviewer (a model) read the tests that were changed at the end of
 | No preloading below K = 32, and the replica's earlier mid-step point | Open, and recorded with those changes |
 
 `test_promises_hold_under_faults` passed 20 of 20 times on busy cores.
+
+## Before release 0.9.0
+
+Two independent reviewers (models) found no changed limit, seed or workload in the last changes of existing tests. One expected failure accepted a second error type, and is restored.
+Two tests are weaker because a fix was undone: the forged update before `require-certificates` is an expected failure again, and a single holder's unsigned update must now be fetched instead of refused.
+
+The walkthrough's test failed once, although both audits passed. It did not know a trainer's verdict for a chain that the aggregator has verified up to its head, which happens only if no version commits just before the audit.
+It now checks each role's verdict separately, and still accepts no finding.

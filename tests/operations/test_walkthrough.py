@@ -57,7 +57,9 @@ def test_walkthrough_trains_a_model_that_passes_the_audit(tmp_path):
 
     fraud_rate = read_figures("fraud_count")[0] / read_figures("record_count")[0]
     assert read_figures("auprc")[0] > 10 * fraud_rate
-    assert output.count("Audit passed.") + output.count("Audit incomplete: no finding") == 2
+    replica_verdict, trainer_verdict = re.findall("^Audit (.*)", output, re.MULTILINE)
+    assert replica_verdict.startswith(("passed.", "incomplete: no finding"))
+    assert trainer_verdict.startswith(("passed the checks that this role can run.", "incomplete: no finding"))
     assert re.search("^Verified .* as signed by west/aggregator$", output, re.MULTILINE)
     assert max(read_figures("Acknowledgements")) > 0 and read_figures("Recomputed")[0] > 0
     assert re.search("^Verified .* as signed by north/store$", output, re.MULTILINE)
